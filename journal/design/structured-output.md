@@ -39,6 +39,17 @@ Compiling takes 23 µs for the record, 1.3 ms for `format: email`, 29 ms for 5,0
 A 40-byte pattern can take that long, so a small body, which is parsed on the event loop, is parsed again on a thread if its
 grammar is not cached. The token index takes 4 ms and 200 ms, at start-up.
 
+## Sets
+
+Pydantic writes `uniqueItems` for a `set`, which no context-free grammar expresses.
+
+| Option | Verdict |
+|---|---|
+| Ignore it, since Pydantic removes repeats | Rejected. The output would be invalid, and `minItems` could fail |
+| Only ascending elements | Rejected. A trained model would lose every element that sorts before its first |
+| Reject a repeat at its closing quote | Rejected. A string at its maximum length, or a second `0`, then has no continuation |
+| A state with the earlier elements, which consumes a byte only if a new value starts so | Chosen. The search follows only prefixes of earlier elements. It needs one spelling for each value, so fractions and objects still get a 400 |
+
 ## Goodput
 
 The target is 90% of `chat`'s goodput. **It was not measured directly**: the machine had a load average near 90, and the same workload varied by more than 2×.

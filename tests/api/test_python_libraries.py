@@ -165,6 +165,28 @@ def test_agent_runs_a_tool_and_returns_a_typed_output(connection, model_class, s
             if item.type == "tool_call_output_item"} == {"Ada"}
 
 
+class Cat(pydantic.BaseModel):
+    kind: Literal[1, 2]
+    toys: set[str]
+
+
+class Dog(pydantic.BaseModel):
+    kind: Literal[3]
+    scores: set[int]
+
+
+class Owner(pydantic.BaseModel):
+    pet: Cat | Dog = pydantic.Field(discriminator="kind")
+    places: set[Literal["home", "work"]]
+
+
+def test_sdk_parses_tagged_unions_and_sets(connection):
+    completion = openai.OpenAI(**connection).chat.completions.parse(
+        model=MODEL, messages=[QUESTION], response_format=Owner, n=8, seed=1)
+
+    assert {type(choice.message.parsed.pet) for choice in completion.choices} == {Cat, Dog}
+
+
 def test_libraries_read_several_choices(cluster, connection):
     body = {"model": MODEL, "n": 3, "seed": 4, "max_tokens": 7}
     references, = cluster.run_reference([body | {"messages": [QUESTION]}])

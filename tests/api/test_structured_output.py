@@ -30,6 +30,12 @@ SCHEMAS = {
         children={"type": "array", "items": {"$ref": "#"}},
         next={"anyOf": [{"$ref": "#/$defs/link"}, {"type": "null"}]}) | {"$defs": {
             "link": make_object_schema(left={"$ref": "#"}, right={"$ref": "#"})}},
+    "sets": make_object_schema(**{
+        name: {"type": "array", "uniqueItems": True, "minItems": count, "items": items}
+        for name, count, items in [
+            ("a", 3, {"type": "integer", "minimum": 9, "maximum": 11}),
+            ("b", 4, {"type": "string", "maxLength": 1}), ("c", 2, {"enum": ["x", "xy", 1]}),
+            ("d", 1, {"type": "string", "pattern": "^[ab]$"}), ("e", 3, {"type": "string"})]}),
     "beyond_strict": {"type": "object", "properties": {
         "pair": {"type": "array", "prefixItems": [{"type": "boolean"}, {}], "maxItems": 2},
         "map": {"additionalProperties": {"type": "integer"}},

@@ -54,6 +54,12 @@ bool IsValidNode(const Node& node, const wire::Grammar& grammar) {
       return !literals.empty() && !literals[0].empty() &&
              std::adjacent_find(literals.begin(), literals.end(),
                                 std::greater_equal<>()) == literals.end();
+    case Node::SET: {
+      if (!has_counts || node.children_size() != 1) return false;
+      const Node& item = grammar.nodes(node.children(0));
+      return item.kind() == Node::LITERALS || item.kind() == Node::STRING ||
+             (item.kind() == Node::NUMBER && item.scale() == 0);
+    }
     case Node::TOKEN:
       return node.token() >= 0;
     case Node::STRING:

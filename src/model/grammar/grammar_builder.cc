@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
+#include "fmt/format.h"
 #include "model/grammar/regex_compiler.h"
 
 namespace moeserve {
@@ -10,12 +11,24 @@ namespace {
 
 // With kMaxCompilationStepCount, this allows 40,000 nodes.
 constexpr int kStepsPerGrammarNode = 100;
+// Bounds the search of SetState for a string that differs from the earlier
+// ones.
+constexpr int kMaxSetPatternLength = 64;
 
 wire::GrammarNode MakeNode(wire::GrammarNode::Kind kind, int next) {
   wire::GrammarNode node;
   node.set_kind(kind);
   node.set_next(next);
   return node;
+}
+
+// Counts the multiples of the step within the range of a NUMBER node.
+int64_t CountValues(const wire::GrammarNode& node) {
+  const auto divide_rounding_down = [step = node.step()](int64_t value) {
+    return value / step - (value % step < 0);
+  };
+  return divide_rounding_down(node.maximum()) -
+         divide_rounding_down(node.minimum() - 1);
 }
 
 }  // namespace
@@ -89,6 +102,44 @@ int GrammarBuilder::AddElements(int first, int rest, int min_count,
                    min_count + std::min(max_count - min_count,
                                         bounds_.max_extra_element_count),
                    next);
+}
+
+absl::StatusOr<int> GrammarBuilder::AddSet(int item, int min_count,
+                                           int max_count) {
+  using Kind = wire::GrammarNode;
+  const bool is_string =
+      message_.nodes(item).kind() == Kind::LITERALS &&
+      message_.nodes(message_.nodes(item).next()).kind() == Kind::STRING;
+  if (is_string) item = message_.nodes(item).next();
+  const wire::GrammarNode& node = message_.nodes(item);
+  int64_t value_count = 0;
+  if (is_string) {
+    if (node.has_automaton() &&
+        (min_count > 1 ||
+         std::ranges::max(message_.automata(node.automaton()).distances()) >
+             kMaxSetPatternLength)) {
+      return absl::InvalidArgumentError(
+          fmt::format("is supported with a pattern or format only if minItems "
+                      "is at most 1, "
+                      "and at most {} characters complete any string",
+                      kMaxSetPatternLength));
+    }
+    value_count = node.maximum() > 0 ? OutputBounds::kUnbounded : 1;
+  } else if (node.kind() == Kind::LITERALS && node.next() == kReturn) {
+    value_count = node.literals_size();
+  } else if (node.kind() == Kind::NUMBER && node.scale() == 0) {
+    value_count = CountValues(node);
+  } else {
+    return absl::InvalidArgumentError(
+        "is supported only for items that are an enum, strings or integers");
+  }
+  if (value_count < min_count)
+    return absl::InvalidArgumentError("leaves fewer values than minItems");
+  const int index = AddElements(item, item, min_count, max_count, kReturn);
+  wire::GrammarNode& set = *message_.mutable_nodes(index);
+  set.set_kind(Kind::SET);
+  set.mutable_children()->Truncate(1);
+  return AddLiterals({"["}, index);
 }
 
 absl::StatusOr<int> GrammarBuilder::AddString(

@@ -35,6 +35,10 @@ class GrammarBuilder {
   // As AddRepeat(), within the bounds of the model.
   int AddElements(int first, int rest, int min_count, int max_count, int next);
 
+  // Adds a JSON array of distinct values of `item`, which ends in kReturn,
+  // within the bounds of the model. An error's message continues "the keyword".
+  absl::StatusOr<int> AddSet(int item, int min_count, int max_count);
+
   // Adds a JSON string that contains a match of each of `patterns`, and ends in
   // kReturn. An error's message continues "the pattern".
   absl::StatusOr<int> AddString(const std::vector<std::string>& patterns,

@@ -9,6 +9,7 @@ namespace moeserve {
 namespace {
 
 using NodeMessage = wire::GrammarNode;
+using SetPointer = std::shared_ptr<const SetState>;
 
 // Nested ambiguous anyOf multiplies branches. Those past these limits are
 // dropped, which leaves fewer valid outputs and never an invalid one.
@@ -57,8 +58,8 @@ std::span<const uint64_t> GrammarMatcher::ComputeMask(
 
   thread_local TokenMask mask;
   mask.assign(index_.GetPlainTokens(0).size(), 0);
-  if (std::ranges::any_of(current_.branches, [](const Branch& branch) {
-        const auto* string = std::get_if<StringState>(&branch.state);
+  if (std::ranges::any_of(current_.branches, [this](const Branch& branch) {
+        const StringState* string = FindString(branch).second;
         return string != nullptr && string->is_between_characters();
       })) {
     AddTokensInString(mask);
@@ -83,6 +84,14 @@ const wire::CharacterAutomaton* GrammarMatcher::FindAutomaton(
     const NodeMessage& node) const {
   return node.has_automaton() ? &grammar_->message().automata(node.automaton())
                               : nullptr;
+}
+
+std::pair<const NodeMessage*, const StringState*> GrammarMatcher::FindString(
+    const Branch& branch) const {
+  if (const auto* set = std::get_if<SetPointer>(&branch.state))
+    return {&(*set)->item(),
+            (*set)->FindUnrestrictedString(index_.max_token_size())};
+  return {&GetNode(branch.node), std::get_if<StringState>(&branch.state)};
 }
 
 void GrammarMatcher::ConsumeToken(TokenId token) {
@@ -167,6 +176,14 @@ void GrammarMatcher::ConsumeSymbol(const BranchSet& from, Symbol symbol,
       if (!number->ConsumeByte(node, symbol)) continue;
       if (number->IsComplete(node)) leave_node();
       to.AddBranch(branch);
+    } else if (auto* pointer = std::get_if<SetPointer>(&branch.state)) {
+      SetState set = **pointer;
+      const auto result = set.ConsumeByte(symbol, is_closing_);
+      if (result == SetState::Result::kClosed) leave_node();
+      if (result != SetState::Result::kContinued) continue;
+      *pointer = std::make_shared<SetState>(std::move(set));
+      // It costs as much as a pattern of its own.
+      to.AddBranch(branch, grammar_->message().automata_size() + branch.node);
     }
   }
   to.frame_count = frames_.size();
@@ -227,6 +244,10 @@ void GrammarMatcher::EnterNode(int index, int frame, int call_count,
           {index, frame, LiteralState{.end = node.literals_size()}});
     case NodeMessage::TOKEN:
       return to.AddBranch({index, frame, TokenState()});
+    case NodeMessage::SET:
+      return to.AddBranch(
+          {index, frame,
+           std::make_shared<SetState>(grammar_->message(), node)});
     case NodeMessage::STRING:
       return to.AddBranch({index, frame, StringState()},
                           node.has_automaton() ? node.automaton() : -1);
@@ -253,15 +274,14 @@ void GrammarMatcher::AddTokensInString(TokenMask& mask) {
   std::map<std::pair<const wire::CharacterAutomaton*, int>, int64_t>
       max_lengths;
   for (const Branch& branch : current_.branches) {
-    const auto* string = std::get_if<StringState>(&branch.state);
+    const auto [node, string] = FindString(branch);
     if (string == nullptr) {
       literals.AddBranch(branch);
       continue;
     }
-    const NodeMessage& node = GetNode(branch.node);
     int64_t& max_length =
-        max_lengths[{FindAutomaton(node), string->automaton_state()}];
-    max_length = std::max(max_length, node.maximum() - string->length());
+        max_lengths[{FindAutomaton(*node), string->automaton_state()}];
+    max_length = std::max(max_length, node->maximum() - string->length());
   }
   if (!literals.branches.empty()) {
     AddTokensByByte(index_.all_tokens_by_byte(), literals, mask);

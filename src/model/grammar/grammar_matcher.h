@@ -5,11 +5,13 @@
 #include <memory>
 #include <span>
 #include <tuple>
+#include <utility>
 #include <variant>
 #include <vector>
 
 #include "model/grammar/grammar.h"
 #include "model/grammar/scalar_states.h"
+#include "model/grammar/set_state.h"
 #include "model/grammar/text_marker_finder.h"
 #include "model/grammar/token_index.h"
 #include "model/grammar/tool_call_syntax.h"
@@ -48,7 +50,7 @@ class GrammarMatcher {
     int node = 0;
     int frame = -1;
     std::variant<LiteralState, SpaceState, TokenState, StringState, NumberState,
-                 EndState>
+                 std::shared_ptr<const SetState>, EndState>
         state;
   };
 
@@ -76,6 +78,10 @@ class GrammarMatcher {
   }
   const wire::CharacterAutomaton* FindAutomaton(
       const wire::GrammarNode& node) const;
+
+  // Returns a null state unless the plain tokens of a string apply to `branch`.
+  std::pair<const wire::GrammarNode*, const StringState*> FindString(
+      const Branch& branch) const;
 
   void ConsumeToken(TokenId token);
   void RemoveUnusedFrames();

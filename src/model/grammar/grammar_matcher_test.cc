@@ -38,10 +38,20 @@ bool AreBytesAllowed(GrammarMatcher matcher, std::vector<TokenId> output,
   return true;
 }
 
-TEST(GrammarMatcherTest, MaskEqualsTheBytewiseDefinition) {
+// Few values, so that most outputs meet an earlier element.
+constexpr char kSetSchema[] = R"({"properties": {
+    "a": {"uniqueItems": true, "items": {"pattern": "^[a\\n]b?$"}, "minItems": 1},
+    "b": {"uniqueItems": true, "items": {"type": "string", "maxLength": 2}, "minItems": 2,
+          "maxItems": 3},
+    "c": {"uniqueItems": true, "items": {"type": "integer", "minimum": 0, "maximum": 11},
+          "minItems": 12},
+    "d": {"uniqueItems": true, "items": {"enum": [1, 12, "a"]}, "minItems": 2}},
+    "required": ["a", "b", "c", "d"]})";
+
+void ExpectMasksEqualTheirDefinition(const char* schema) {
   const TokenIndex index(MakeTestVocabulary(300));
   const TokenIndex byte_index(MakeTestVocabulary(0));
-  ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema(kMixedSchema));
+  ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema(schema));
   std::mt19937 random;
   for (int run = 0; run < 6; ++run) {
     GrammarMatcher matcher(grammar, index);
@@ -65,6 +75,34 @@ TEST(GrammarMatcherTest, MaskEqualsTheBytewiseDefinition) {
       if (output.back() == kTestEndToken) break;
       for (const unsigned char byte : index.GetBytes(output.back()))
         bytes.push_back(byte);
+    }
+  }
+}
+
+TEST(GrammarMatcherTest, MaskEqualsTheBytewiseDefinition) {
+  ExpectMasksEqualTheirDefinition(kMixedSchema);
+  ExpectMasksEqualTheirDefinition(kSetSchema);
+}
+
+TEST(GrammarMatcherTest, SetsEndWithDistinctElements) {
+  const TokenIndex index(MakeTestVocabulary(300));
+  ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema(kSetSchema));
+  std::mt19937 random;
+  for (int run = 0; run < 100; ++run) {
+    GrammarMatcher matcher(grammar, index);
+    std::vector<TokenId> output;
+    std::string text;
+    while (output.empty() || output.back() != kTestEndToken) {
+      const auto allowed = ListAllowedTokens(matcher, output, index);
+      // Always the same choice would repeat each element.
+      output.push_back(run % 2 == 0 ? allowed[random() % allowed.size()]
+                                    : allowed[run % allowed.size()]);
+      text += index.GetBytes(output.back());
+    }
+    const boost::json::value value = boost::json::parse(text);
+    for (const auto& [name, elements] : value.as_object()) {
+      for (const boost::json::value& element : elements.as_array())
+        EXPECT_EQ(std::ranges::count(elements.as_array(), element), 1) << text;
     }
   }
 }

@@ -78,6 +78,12 @@ class SchemaCompiler {
     bool is_required;
   };
 
+  // The values of one property in the branches of a oneOf.
+  struct Tags {
+    std::set<std::string> literals;
+    size_t branch_count = 0;  // That have only values of their own.
+  };
+
   struct Definition {
     int node = -1;
     int placeholder = -1;  // A CHOICE, for references from within.
@@ -216,15 +222,34 @@ class SchemaCompiler {
     return builder_.AddChoice(nodes);
   }
 
+  absl::Status AddTags(const json::value& schema, Tags& tags) {
+    std::span<const json::value> values;
+    if (const json::value* constant = FindMember(&schema, "const")) {
+      values = {constant, 1};
+    } else if (const json::value* list = FindMember(&schema, "enum");
+               list != nullptr && list->is_array()) {
+      values = list->get_array();
+    }
+    RETURN_IF_ERROR(SpendSteps(values.size()));
+    // Other values have several spellings, such as 1 and 1.0.
+    tags.branch_count +=
+        !values.empty() &&
+        std::ranges::all_of(values, [&](const json::value& value) {
+          return value.is_primitive() && !value.is_double() &&
+                 tags.literals.insert(FormatJsonLiteral(value)).second;
+        });
+    return absl::OkStatus();
+  }
+
   // oneOf equals anyOf if its branches differ in type, in their strings, or in
-  // the constant of a property, which then becomes the tag of `outer`.
+  // the values of a property, which then becomes the tag of `outer`.
   absl::Status MakeDisjoint(const json::array& branches,
                             SchemaKeywords& outer) {
     int seen_types = 0;
     bool is_disjoint = true;
     size_t object_count = 0;
     std::set<std::string> strings;
-    std::map<std::string_view, std::set<std::string_view>> tags_by_name;
+    std::map<std::string_view, Tags> tags_by_name;
     for (const json::value& branch : branches) {
       SchemaKeywords keywords(outer.types());
       RETURN_IF_ERROR(AddKeywords(branch, keywords));
@@ -247,23 +272,21 @@ class SchemaCompiler {
       if ((keywords.types() & kObjectType) == 0) continue;
       ++object_count;
       ASSIGN_OR_RETURN(const auto members, ListMembers(keywords));
-      for (const Member& member : members) {
-        const json::value* tag = FindMember(member.schema, "const");
-        if (tag != nullptr && tag->is_string())
-          tags_by_name[member.name].insert(tag->get_string());
-      }
+      for (const Member& member : members)
+        RETURN_IF_ERROR(AddTags(*member.schema, tags_by_name[member.name]));
     }
     is_disjoint &= strings.empty() || (seen_types & kStringType) == 0;
     if (is_disjoint && object_count < 2) return absl::OkStatus();
     for (const auto& [name, tags] : tags_by_name) {
-      if (!is_disjoint || outer.tag_name() || tags.size() < object_count)
+      if (!is_disjoint || outer.tag_name() || tags.branch_count < object_count)
         continue;
       outer.set_tag_name(name);
       return absl::OkStatus();
     }
     return absl::InvalidArgumentError(
         R"(the keyword "oneOf" is supported only if its branches differ in )"
-        "type, in their strings or in the const of a property; use anyOf");
+        "type, in their strings or in the const or enum of a property; use "
+        "anyOf");
   }
 
   absl::StatusOr<std::vector<Member>> ListMembers(
@@ -354,6 +377,9 @@ class SchemaCompiler {
     std::span<const json::value> prefix;
     if (const json::value* items = keywords.Find("prefixItems"))
       prefix = items->get_array();
+    const json::value* is_unique = keywords.Find("uniqueItems");
+    if (is_unique != nullptr && *is_unique == true && max_count > 1)
+      return CompileSet(keywords, min_count, max_count);
     const int prefix_size = std::min<int64_t>(prefix.size(), max_count);
     const json::value* items = keywords.Find("items");
     int next = builder_.AddLiterals({"]"}, kReturnNode);
@@ -377,6 +403,19 @@ class SchemaCompiler {
       if (index > 0) next = builder_.AddPunctuation(",", next);
     }
     return builder_.AddLiterals({"["}, next);
+  }
+
+  absl::StatusOr<int> CompileSet(const SchemaKeywords& keywords, int min_count,
+                                 int max_count) {
+    absl::StatusOr<int> node =
+        absl::InvalidArgumentError(R"(is not supported beside "prefixItems")");
+    if (keywords.Find("prefixItems") == nullptr) {
+      ASSIGN_OR_RETURN(const int item, CompileSubschema(keywords, "items"));
+      node = builder_.AddSet(item, min_count, max_count);
+    }
+    if (node.ok()) return node;
+    return absl::InvalidArgumentError(R"(the keyword "uniqueItems" )" +
+                                      std::string(node.status().message()));
   }
 
   absl::StatusOr<int> CompileString(const SchemaKeywords& keywords) {

@@ -107,6 +107,39 @@ TEST(SchemaCompilerTest, SupportsTheLeadingLookaheadsOfZodAndPydantic) {
                  {R"("ba")", R"("cc")"});
 }
 
+TEST(SchemaCompilerTest, TagsOfOneOfMayBeIntegersOrEnums) {
+  const auto make_schema = [](const char* tag) {
+    return fmt::format(R"({{"oneOf": [
+        {{"type": "object", "properties": {{"a": {{"enum": [1, "x"]}}}}}},
+        {{"type": "object", "properties": {{"a": {}}}}}]}})",
+                       tag);
+  };
+  ExpectLanguage(make_schema(R"({"const": 2})"),
+                 {R"({"a":1})", R"({"a":"x"})", R"({"a":2})"}, {"{}"});
+  ExpectSchemaError(make_schema(R"({"enum": [2, "x"]})"), "oneOf");
+  ExpectSchemaError(make_schema(R"({"const": 1.0})"), "oneOf");
+}
+
+TEST(SchemaCompilerTest, SetHasDistinctElementsInAnyOrder) {
+  ExpectLanguage(R"({"uniqueItems": true, "items": {"type": "string"}})",
+                 {"[]", R"(["ab", "a","","a\n\u0001\"",",]"])"},
+                 {R"(["a","b", "a"])", R"(["a","\u0061"])", R"(["a",])"});
+  ExpectLanguage(
+      R"({"uniqueItems": true, "items": {"type": "integer"}, "minItems": 2, "maxItems": 3})",
+      {"[10,1]", "[1,10, -1]"}, {"[1]", "[0,0]", "[1,2,3,4]", "[1,2,1]"});
+  ExpectLanguage(R"({"uniqueItems": true, "items": {"enum": [1, 12, [1, 2]]}})",
+                 {"[12,[1,2],1]"}, {"[1,1]", "[[1,2],[1,2]]"});
+  for (
+      const char* rest :
+      {R"("items": {"type": "number"})", R"("items": {"type": "object"})",
+       R"("items": {"type": "boolean"}, "minItems": 3)",
+       R"("items": {"type": "integer", "minimum": -3, "maximum": 3, "multipleOf": 2}, "minItems": 4)",
+       R"("items": {"type": "string", "pattern": "^a{100}$"})"}) {
+    ExpectSchemaError(fmt::format(R"({{"uniqueItems": true, {}}})", rest),
+                      "uniqueItems");
+  }
+}
+
 TEST(SchemaCompilerTest, GeneratesExactlyOneBranchOfOneOf) {
   ExpectLanguage(
       R"({"oneOf": [{"const": "a"}, {"enum": ["b"]}, {"type": "null"},

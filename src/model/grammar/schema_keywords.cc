@@ -40,6 +40,7 @@ constexpr Keyword kKeywords[] = {
     {"prefixItems", kArrayType, kArrayType},
     {"minItems", kIntegerType, kArrayType},
     {"maxItems", kIntegerType, kArrayType},
+    {"uniqueItems", kBooleanType, kArrayType},
     {"pattern", kStringType, kStringType},
     {"format", kStringType, kStringType},
     {"minLength", kIntegerType, kStringType},
@@ -68,8 +69,7 @@ constexpr std::string_view kUnsupportedKeywords[] = {"$dynamicRef",
                                                      "patternProperties",
                                                      "then",
                                                      "unevaluatedItems",
-                                                     "unevaluatedProperties",
-                                                     "uniqueItems"};
+                                                     "unevaluatedProperties"};
 
 constexpr std::string_view kAnnotations[] = {"$comment",
                                              "$defs",
@@ -215,8 +215,7 @@ absl::Status SchemaKeywords::AddKeyword(std::string_view name,
                                         bool is_strict) {
   const Keyword* keyword = std::ranges::find(kKeywords, name, &Keyword::name);
   if (keyword == std::end(kKeywords)) {
-    const bool has_no_effect = (name == "uniqueItems" && value == false) ||
-                               (name == "minProperties" && value == 0) ||
+    const bool has_no_effect = (name == "minProperties" && value == 0) ||
                                name.starts_with("x-") ||
                                absl::c_linear_search(kAnnotations, name);
     if (has_no_effect ||
