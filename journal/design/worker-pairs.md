@@ -1,49 +1,52 @@
-# Pairs of workers: a design, not built
+# Pairs of workers
 
 ## Problem
 
-A decode layer crosses the network twice. [A call cannot be made much cheaper](call-cost.md), so the remaining lever on VMs is to cross once. A timing-only simulation of pairs
-passed 39% more requests on 14 four-core workers, a gain that included about 10% from scheduling changes. Everything below is an estimate.
+A decode layer crosses the network twice, and [a call cannot be made much cheaper](call-cost.md). On one of our VM clusters a round trip took 3.6 ms, or 86 of a token's 120 ms,
+and 70 requests/s on 14 workers were 40% good with 41% of the cores idle. More machines would not have helped. A timing simulation of pairs had passed 39% more requests.
 
-## Data path
+## Two designs
 
-Workers A and B form a pair. A's orchestrator has the attention and KV cache of a stream's even layers, and B's those of the odd ones.
+**Divided cache, not built.** Each worker of a pair has the KV cache of alternate layers. Prefill, the prefix cache, transfers and failover would all have to handle two halves, and a lost worker would interrupt twice the streams.
 
-1. A runs attention and the router of layer *l*, and sends the call to B's expert host.
-2. B's host hands the reply to B's orchestrator, over a local connection. The call names that receiver.
-3. B runs layer *l* + 1, and calls A's host. After the last layer, A samples the token.
+**Mirror, built.** The owner keeps the whole cache, and the partner has a copy of alternate layers, for decoding only. Any offload can be replaced by an ordinary call, so the only failure handling is a timeout.
+It costs the copy: 1.5 kB for each prompt position. [docs/pairs.md](../../docs/pairs.md) describes it.
 
-Each expert call still goes to another machine than its caller's, and hosts stay stateless.
+The residual travels as floats, behind the call, so that the experts' time hides it. Both sides could instead repeat the output projection from quantized vectors, which takes 800 bytes for each row and layer instead of 1,430.
+That needs state on the partner across layers, and is not built. By the figures below it would save 0.1 ms per layer at 30 rows, and 0.4 ms at 100.
 
-**The residual.** B needs `x` in float32, which is 1,024 bytes on `standard`. Both sides can instead keep `x` and apply the same updates. The expert sum is already a quantized vector.
-The attention update is `W_output` times a quantized vector, so the peer can repeat that product and get the same bits. A row then sends the attention vector (260 bytes), the previous
-layer's expert sum (260) and the call (280): 800 bytes once, instead of 542 in two messages. B can also derive the call's activation from `x`, which leaves 540 bytes,
-but puts a product and a local hop before the experts, and makes B's orchestrator the caller of its own machine's host.
+## Measurements
 
-## Costs
+14 eight-core workers, `peak`, windows of 30 to 45 s, one run each. The two runs of a row were on the same VMs, two minutes apart. Steal time moves within a minute, so single runs prove little.
 
-| | Today | Pairs |
-|---|---|---|
-| Messages between machines per layer | 2 | 1, and a local one |
-| Layers on each host | 24 × copies / workers | 12 |
-| Copies of the experts on 90 workers | About 10 | 45, or 27 GB; the limit is 18 |
-| Hosts to choose from for a call | Up to 7 | 1 |
-| Callers whose rows can merge on a host | The cell's | 1 |
-| Streams that one lost worker interrupts | Its own | Twice as many |
+| Version | CPU; round trip without pairs | Requests/s | Good with pairs | Without |
+|---|---|---|---|---|
+| Residuals over TCP; on from a round trip of 1.2 ms | Zen 4; 2.9 ms | 90 | 38% | 99.1% |
+| Datagrams; always on | Zen 5; 2.5 ms | 80 | 98.6% | 96.2% |
+| The same | | 125 | 48% | 78% |
+| On from two thirds of the gap limit | Zen 3; 2.6 ms, overloaded cores | 90 | 53%, at five times the steal time | 67% |
+| The same | Zen 3; 3.7 ms, with added delay | 42 | **99.6%** | 87.1% |
 
-Twelve layers are 300 MB, so no weights stay in a cache. The timing model did not include that, nor the loss of choice among hosts.
+In the last row, a layer took 4.25 ms instead of 4.77, with 27 rows instead of 22, and the resident copies rose from 7 to 10.3.
 
-## Failures
+Layers of the same orchestrator, in the second row, where one offload in 37 was left out:
 
-The owner A keeps the session, the tokens and the bill; B holds only KV pages and residuals, keyed by an epoch of the pair. A late call cannot be hedged usefully, since the next
-attention must run on B. If B is silent for the suspect timeout, A ends the epoch and replays the streams, which recomputes all layers, as after a failover today. Prefix pages count as cached only
-while both halves exist, so A must decide evictions for both.
+| Owner and partner | Rows | Offloaded, ms | Ordinary, ms |
+|---|---|---|---|
+| Both near | 94 to 125 | 3.4 to 3.8 | 3.6 to 4.3 |
+| Far owner, near partner | 18 to 32 | 4.4 to 7.3 | 5.9 to 9.8 |
+| Near owner, far partner | 24 to 43 | 4.5 to 7.5 | 2.7 to 2.9 |
 
-## Order of work
+## What I had wrong
 
-1. Simulate it with weight reads, stalls and unequal machines. Stop if the gain is under 20% against cells with datagrams.
-2. Let a call name the receiver of its reply.
-3. Let a layer pipeline own a subset of layers, and a follower take cohorts from the wire. Prefill must use the same path, since it writes both halves of the KV cache.
-4. Have the controller pair workers of similar round trips, and only above a load at which all experts are resident anyway, so that nights still scale to zero.
+- I expected a layer to lose half of its round trip. One way takes about 1.0 ms plus 7 µs per kB on those VMs, so 100 rows with their residuals take as long one way as their call and reply.
+  The simulation's 39% does not exist at the cohort sizes that a loaded worker has.
+- Over TCP, steps were probably paced behind the mirrors' updates. Datagrams for the steps removed most of the loss.
+- The first mirror included the position that the first decode pass had only scheduled. The comparison with the reference found it at once.
 
-A data-center network gains nothing from pairs, so they would be a second mode beside cells. That, and the copies, are the reasons to try larger cohorts first.
+## Decision
+
+Pairs are no way to fewer cores: they cost bytes and CPU time where cores are the limit. They make a cluster pass where round trips are the limit, so `auto` uses them only there.
+In the fourth row, far owners loaded near partners that had better uses for their cores. Since then both members must have slow round trips; that rule has not been measured by itself.
+
+Left: partners are chosen by hash, not by latency; shared prefixes are mirrored once for each stream; the controller releases a pair's rarely called experts, which are then loaded again; the simulation has no pairs.

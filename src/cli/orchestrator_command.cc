@@ -40,6 +40,12 @@ CommandAction ConfigureOrchestrator(CLI::App& app) {
                  "Part of the latency limits and of --kv-memory that admission "
                  "leaves unused")
       ->transform(RequireRange(0.01, 0.3));
+  AddChoiceFlag(app, "--pairing", options->pair_mode,
+                {{"auto", PairMode::kAuto},
+                 {"always", PairMode::kAlways},
+                 {"never", PairMode::kNever}},
+                "When decode passes alternate between this worker and a "
+                "partner; auto is while round trips take most of --gap-limit");
   AddExpertClientFlags(app, options->expert_client);
   return [=]() -> absl::Status {
     ASSIGN_OR_RETURN(const ModelConfig config,

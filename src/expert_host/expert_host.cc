@@ -73,7 +73,10 @@ absl::Status ExpertHost::Listen() {
             return HandleFrame(connection, std::move(frame));
           },
       .on_close =
-          [this](Connection& /*connection*/, const absl::Status& /*reason*/) {
+          [this](Connection& connection, const absl::Status& /*reason*/) {
+            std::erase_if(reply_receivers_, [&](const auto& entry) {
+              return entry.second == &connection;
+            });
             processor_.DropAbandonedRows();
           }};
   ASSIGN_OR_RETURN(
@@ -105,7 +108,24 @@ absl::Status ExpertHost::HandleFrame(Connection& connection, Frame frame) {
   if (frame.type == MessageType::kExpertControl) {
     return HandleControl(connection, frame.payload);
   }
+  if (frame.type == MessageType::kForwardedCall) {
+    return HandleForwardedCall(frame.payload);
+  }
+  if (frame.type == MessageType::kReplyReceiver) {
+    ASSIGN_OR_RETURN(const auto receiver, ParseReplyReceiver(frame.payload));
+    reply_receivers_[receiver.id] = &connection;
+    connection.Send(frame.type, {frame.payload});
+  }
   return absl::OkStatus();
+}
+
+absl::Status ExpertHost::HandleForwardedCall(const SharedBuffer& payload) {
+  ASSIGN_OR_RETURN(const auto receiver, ParseReplyReceiver(payload));
+  const auto entry = reply_receivers_.find(receiver.id);
+  if (entry == reply_receivers_.end()) return absl::OkStatus();
+  return HandleCall(
+      *entry->second,
+      payload.Slice(sizeof receiver, payload.size() - sizeof receiver));
 }
 
 absl::Status ExpertHost::HandleCall(Connection& connection,

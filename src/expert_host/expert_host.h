@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <random>
@@ -51,6 +52,7 @@ class ExpertHost {
   absl::Status Listen();
   absl::Status HandleFrame(Connection& connection, Frame frame);
   absl::Status HandleCall(Connection& connection, SharedBuffer payload);
+  absl::Status HandleForwardedCall(const SharedBuffer& payload);
   void DelayCall(std::shared_ptr<ReceivedCall> call);
   absl::Status HandleControl(Connection& connection,
                              const SharedBuffer& payload);
@@ -67,7 +69,8 @@ class ExpertHost {
   CallProcessor processor_;
   std::mt19937_64 fault_random_{std::random_device()()};
   std::list<DelayedCall> delayed_calls_;
-  std::vector<uint64_t> requested_expert_counts_;  // By layer.
+  std::map<uint64_t, Connection*> reply_receivers_;  // By id.
+  std::vector<uint64_t> requested_expert_counts_;    // By layer.
   const QueuedByteCount queued_byte_count_ =
       std::make_shared<std::atomic<size_t>>(0);
   Duration total_network_time_{};

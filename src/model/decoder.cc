@@ -201,6 +201,22 @@ size_t Decoder::GetQueryByteSize() const {
   return GetAttentionShape(config()).GetQueryByteSize();
 }
 
+size_t Decoder::GetKvPositionByteSize() const {
+  return moeserve::GetKvPositionByteSize(GetAttentionShape(config()));
+}
+
+void Decoder::PackKvPositions(int layer, std::byte* const* pages, int begin,
+                              int end, std::byte* bytes) const {
+  moeserve::PackKvPositions(GetAttentionShape(config()), layer, pages, begin,
+                            end, bytes);
+}
+
+void Decoder::UnpackKvPositions(int layer, std::byte* const* pages, int begin,
+                                int end, const std::byte* bytes) const {
+  moeserve::UnpackKvPositions(GetAttentionShape(config()), layer, pages, begin,
+                              end, bytes);
+}
+
 void KernelDecoder::EmbedToken(TokenId token, float* residual) const {
   const size_t hidden_size = config().hidden_size;
   const int8_t* values = weights_->embedding_values + token * hidden_size;

@@ -49,6 +49,13 @@ class Decoder {
         config().layer_count, position_count, source, destination);
   }
 
+  // See kernels/kv_page_copy.h.
+  size_t GetKvPositionByteSize() const;
+  virtual void PackKvPositions(int layer, std::byte* const* pages, int begin,
+                               int end, std::byte* bytes) const;
+  virtual void UnpackKvPositions(int layer, std::byte* const* pages, int begin,
+                                 int end, const std::byte* bytes) const;
+
   virtual void EmbedToken(TokenId token, float* residual) const = 0;
 
   // Writes each row's query, and its key and value into the KV page.

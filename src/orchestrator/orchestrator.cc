@@ -84,6 +84,8 @@ Orchestrator::Orchestrator(NodeRuntime& runtime,
                  std::make_unique<KvPeerClient>(
                      runtime.event_loop(), runtime.connection_options(),
                      std::min(first_token_limit_ / 2, KvFetcher::kTimeout))),
+      pair_({runtime, decoder, kv_cache_, executor, scheduler_.cost_model()},
+            options.pair_mode, gap_limit_),
       link_dependencies_{
           runtime.event_loop(),
           decoder.config(),
@@ -98,8 +100,12 @@ Orchestrator::Orchestrator(NodeRuntime& runtime,
           runtime.event_loop(), [this] { return ListGateways(); },
           [this] { return agent_->ListConnections(); }),
       spool_replicas_(runtime.event_loop(), [this] { return ListGateways(); }),
-      load_timer_(runtime.event_loop(), kLoadReportInterval,
-                  [this] { ReportLoad(); }) {}
+      load_timer_(runtime.event_loop(), kLoadReportInterval, [this] {
+        pair_.RunMaintenance();
+        ReportLoad();
+      }) {
+  scheduler_.SetDecodeOffload(pair_);
+}
 
 absl::Status Orchestrator::Start() {
   ConnectionHandlers handlers{
@@ -110,9 +116,9 @@ absl::Status Orchestrator::Start() {
             RemoveLink(connection);
           }};
   ASSIGN_OR_RETURN(
-      server_,
-      RpcServer::Listen(runtime_.event_loop(), runtime_.options().listen,
-                        runtime_.connection_options(), std::move(handlers)));
+      server_, RpcServer::Listen(
+                   runtime_.event_loop(), runtime_.options().listen,
+                   runtime_.GetExpertConnectionOptions(), std::move(handlers)));
   const std::string address = runtime_.GetAdvertisedAddress(server_->GetPort());
   agent_.emplace(
       runtime_,
@@ -125,6 +131,7 @@ absl::Status Orchestrator::Start() {
           .on_table =
               [this, address](const auto& table) {
                 expert_client_.UpdateTable(SelectCell(*table, address));
+                pair_.UpdateTable(*table, address);
               },
           .on_stop_admission =
               std::bind_front(&Orchestrator::StopAdmission, this),
@@ -184,6 +191,10 @@ absl::Status Orchestrator::HandleGatewayFrame(Connection& connection,
   if (frame.type == MessageType::kKvRequest) {
     RemoveLink(connection);  // The peer is no gateway.
     return scheduler_.kv_exchange().HandleRequest(connection, frame);
+  }
+  if (frame.type == MessageType::kPairRequest) {
+    RemoveLink(connection);
+    return pair_.HandleRequest(connection, frame);
   }
   const auto link = links_by_connection_.find(&connection);
   if (link == links_by_connection_.end()) return absl::OkStatus();

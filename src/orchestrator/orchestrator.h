@@ -14,6 +14,7 @@
 #include "orchestrator/expert_client/expert_client_options.h"
 #include "orchestrator/gateway_link.h"
 #include "orchestrator/orchestrator_metrics.h"
+#include "orchestrator/pair/worker_pair.h"
 #include "orchestrator/relay/call_forwarder.h"
 #include "orchestrator/relay/spool_replicas.h"
 #include "orchestrator/report_budget.h"
@@ -29,6 +30,7 @@ struct OrchestratorOptions {
   size_t kv_memory_bytes = 0;
   // The part of `kv_memory_bytes` that cached prefixes may keep.
   double prefix_cache_fraction = 0.5;
+  PairMode pair_mode = PairMode::kAuto;
 };
 
 // Connects the scheduler to gateways, expert hosts and controllers.
@@ -67,6 +69,7 @@ class Orchestrator {
   KvCache kv_cache_;
   ClusterExpertClient expert_client_;
   Scheduler scheduler_;
+  WorkerPair pair_;
   DetachedSessions detached_sessions_;
   const GatewayLink::Dependencies link_dependencies_;
   // In the order of connecting, so that a simulation repeats exactly.

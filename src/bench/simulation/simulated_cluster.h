@@ -45,7 +45,9 @@ struct ClusterOptions {
   NetworkOptions network;
 
   std::string model_preset = "standard";
-  OrchestratorOptions orchestrator{.kv_memory_bytes = size_t{8} << 30};
+  // The simulated model has no keys and values to mirror.
+  OrchestratorOptions orchestrator{.kv_memory_bytes = size_t{8} << 30,
+                                   .pair_mode = PairMode::kNever};
   size_t last_kv_memory_bytes = 0;  // If positive, for the last worker.
   ExpertHostOptions expert_host;
   PlacementOptions placement{.layout = {.block_size = 1}};

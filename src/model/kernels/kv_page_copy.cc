@@ -5,6 +5,54 @@
 #include "model/kernels/layout.h"
 
 namespace moeserve {
+namespace {
+
+// Calls copy(address, size) for each run of bytes of the positions.
+template <typename Function>
+void ForEachKvRun(AttentionShape shape, int layer, std::byte* const* pages,
+                  int begin, int end, Function copy) {
+  const int head_size = shape.head_size;
+  for (int position = begin; position < end;) {
+    std::byte* page = pages[position / kKvPagePositionCount];
+    const int slot = position % kKvPagePositionCount;
+    if (slot == 0 && end - position >= kKvPagePositionCount) {
+      copy(page + KvBlock::GetOffset(shape, layer, 0),
+           shape.GetKvLayerByteSize());
+      position += kKvPagePositionCount;
+      continue;
+    }
+    for (int kv_head = 0; kv_head < shape.kv_head_count; ++kv_head) {
+      const KvBlock block(shape, page, layer, kv_head);
+      copy(block.scales() + slot, sizeof(KvScales));
+      for (int index = 0; index < head_size; index += kGroupSize) {
+        copy(block.keys() +
+                 GetInterleavedOffset(kKvPagePositionCount, slot, index),
+             kGroupSize);
+      }
+      for (int index = 0; index < head_size; ++index)
+        copy(block.values() + GetInterleavedOffset(head_size, index, slot), 1);
+    }
+    ++position;
+  }
+}
+
+}  // namespace
+
+void PackKvPositions(AttentionShape shape, int layer, std::byte* const* pages,
+                     int begin, int end, std::byte* bytes) {
+  ForEachKvRun(shape, layer, pages, begin, end, [&](void* run, size_t size) {
+    std::memcpy(bytes, run, size);
+    bytes += size;
+  });
+}
+
+void UnpackKvPositions(AttentionShape shape, int layer, std::byte* const* pages,
+                       int begin, int end, const std::byte* bytes) {
+  ForEachKvRun(shape, layer, pages, begin, end, [&](void* run, size_t size) {
+    std::memcpy(run, bytes, size);
+    bytes += size;
+  });
+}
 
 void CopyKvPagePositions(AttentionShape shape, int layer_count,
                          int position_count, const std::byte* source,

@@ -13,6 +13,18 @@ void CopyKvPagePositions(AttentionShape shape, int layer_count,
                          int position_count, const std::byte* source,
                          std::byte* destination);
 
+// Returns the bytes of one position of one layer.
+constexpr size_t GetKvPositionByteSize(AttentionShape shape) {
+  return shape.GetKvLayerByteSize() / kKvPagePositionCount;
+}
+
+// Copies positions [begin, end) of `layer` from a page table to `bytes`, and
+// back. Both touch no byte of another position.
+void PackKvPositions(AttentionShape shape, int layer, std::byte* const* pages,
+                     int begin, int end, std::byte* bytes);
+void UnpackKvPositions(AttentionShape shape, int layer, std::byte* const* pages,
+                       int begin, int end, const std::byte* bytes);
+
 }  // namespace moeserve
 
 #endif  // MOESERVE_MODEL_KERNELS_KV_PAGE_COPY_H_

@@ -51,7 +51,10 @@ void DatagramChannel::SendFrame(MessageType type,
       .frame_number = lane.sent_count++, .type = type, .priority = priority};
   for (const SharedBuffer& part : parts) header.frame_size += part.size();
   const bool is_expert_frame =
-      type == MessageType::kExpertCall || type == MessageType::kExpertReply;
+      type == MessageType::kExpertCall || type == MessageType::kForwardedCall ||
+      type == MessageType::kExpertReply ||
+      (priority == Priority::kUrgent &&
+       (type == MessageType::kPairRequest || type == MessageType::kPairReply));
   if (!is_expert_frame || !is_path_confirmed_ ||
       unacknowledged_byte_count_ + header.frame_size > window_size_) {
     return SendToStream(header, parts);

@@ -32,10 +32,15 @@ enum class MessageType : uint16_t {
   // Between orchestrators; see protocol/session/kv_transfer.proto.
   kKvRequest = 34,
   kKvReply = 35,
+  // Between orchestrators; see protocol/session/pair.proto.
+  kPairRequest = 36,
+  kPairReply = 37,
   // Between orchestrators and expert hosts; see protocol/expert/.
   kExpertCall = 48,
   kExpertReply = 49,
   kExpertControl = 50,
+  kReplyReceiver = 51,
+  kForwardedCall = 52,
   // Between gateways; see gateway/quota/quota.proto.
   kQuotaReports = 64,
   // From a gateway to a peer, or through an orchestrator to a gateway or a

@@ -1,19 +1,17 @@
 #include "orchestrator/execution/layer_pipeline.h"
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
 #include <iterator>
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
 #include "base/prefetch.h"
 #include "orchestrator/execution/expert_counts.h"
+#include "orchestrator/execution/step_job.h"
 
 namespace moeserve {
 namespace {
 
-// Below this cost, waking the pool takes longer than running the step.
-constexpr double kMaxInlineCost = 80e-6;
 // How long finished segments wait for the rest of their cohort. A split costs
 // batch size for the remaining layers.
 constexpr auto kStragglerTimeout = std::chrono::milliseconds(10);
@@ -104,34 +102,25 @@ void LayerPipeline::StartStep(int layer) {
   cohort->step =
       std::make_unique<LayerStep>(decoder_, layer, std::move(segments),
                                   priority_, executor_.worker_count());
+  cohort->batch = cohort->step->batch();
 
-  LayerStep* step = cohort->step.get();
-  Executor::Job job{
-      step->task_count(), [step](int index) { step->RunTask(index); },
-      // Weak, because sequences must be destroyed on the event loop.
-      [this, weak_cohort = std::weak_ptr(cohort)](Duration task_time) {
-        boost::asio::post(event_loop_, [this, weak_cohort, task_time] {
-          const auto finished = weak_cohort.lock();
-          if (!finished) return;
-          finished->task_time = task_time;
-          FinishStep(finished);
-        });
-      },
-      priority_};
-  job.estimated_seconds = step->local_cost();
-  job.on_straggler_count_change =
-      [this, weak_cohort = std::weak_ptr(cohort)](int change) {
-        boost::asio::post(event_loop_, [this, weak_cohort, change] {
-          const auto owner = weak_cohort.lock();
-          if (!owner) return;
-          stragglers_.Update({owner, owner->step.get()}, change);
-          StartSteps();
-        });
-      };
-  if (step->local_cost() > kMaxInlineCost)
-    return executor_.Submit(std::move(job));
-  executor_.RunInline(std::move(job));
-  statistics_.inline_time += Clock::now() - cohort->start_time;
+  const std::weak_ptr weak_cohort = cohort;
+  StepHandlers handlers{
+      .on_complete =
+          [this, weak_cohort](Duration task_time) {
+            const auto finished = weak_cohort.lock();
+            finished->task_time = task_time;
+            FinishStep(finished);
+          },
+      .on_straggler_count_change =
+          [this, weak_cohort](int change) {
+            const auto owner = weak_cohort.lock();
+            stragglers_.Update({owner, owner->step.get()}, change);
+            StartSteps();
+          }};
+  if (SubmitStep(event_loop_, executor_, *cohort->step, priority_, weak_cohort,
+                 std::move(handlers)))
+    statistics_.inline_time += Clock::now() - cohort->start_time;
 }
 
 // Leaves behind the segments that overtook an earlier one of their sequence.
@@ -186,19 +175,41 @@ void LayerPipeline::FinishStep(const std::shared_ptr<Cohort>& cohort) {
     for (const auto& segment : segments) in_flight_load_ -= segment->GetLoad();
     handlers_.on_pass_complete(segments, cohort->task_time);
   } else if (cohort->step->batch()->row_count > 0) {
-    CallExperts(cohort);
+    cohort->call_time = Clock::now();
+    cohort->is_row_complete.resize(cohort->batch->row_count);
+    if (!TryOffload(cohort)) CallExperts(cohort);
   } else {
     ForwardCompleteSegments(cohort);
   }
   StartStep(layer);
 }
 
+// The result of an offload writes the next layer's keys and values, so it must
+// not meet a straggler there.
+bool LayerPipeline::TryOffload(const std::shared_ptr<Cohort>& cohort) {
+  LayerStep& step = *cohort->step;
+  if (offload_ == nullptr ||
+      stragglers_.ShouldDelay(step.segments(), step.layer() + 1))
+    return false;
+  cohort->is_offloaded = offload_->TryOffload(
+      {cohort, &step},
+      [this, weak_cohort = std::weak_ptr(cohort)](
+          std::shared_ptr<ExpertBatch> batch, Duration task_time) {
+        const std::shared_ptr<Cohort> pending = weak_cohort.lock();
+        if (!batch) return CallExperts(pending);
+        pending->task_time += task_time;
+        pending->complete_row_count = batch->row_count;
+        pending->batch = std::move(batch);
+        RecordCompleteCall(*pending);
+        ForwardCompleteSegments(pending);
+      });
+  return cohort->is_offloaded;
+}
+
 void LayerPipeline::CallExperts(const std::shared_ptr<Cohort>& cohort) {
   const std::shared_ptr<ExpertBatch>& batch = cohort->step->batch();
   if (priority_ == Priority::kBackground)
     CountRouterChoices(decoder_.config(), *cohort->step);
-  cohort->call_time = Clock::now();
-  cohort->is_row_complete.resize(batch->row_count);
   const auto on_rows_complete = [this, weak_cohort = std::weak_ptr(cohort)](
                                     std::span<const int> row_indices) {
     const std::shared_ptr<Cohort> pending = weak_cohort.lock();
@@ -227,22 +238,31 @@ void LayerPipeline::RecordLoadWait(Duration load_time) {
       std::min(load_time, now - std::exchange(load_wait_end_time_, now));
 }
 
+// An offload counts as two layers, each with the mean of its times.
 void LayerPipeline::RecordCompleteCall(const Cohort& cohort) {
   const TimePoint now = Clock::now();
-  statistics_.call_time += now - *cohort.call_time;
-  const ExpertBatch& batch = *cohort.step->batch();
-  ++statistics_.call_count;
-  statistics_.call_row_count += batch.row_count;
-  statistics_.calling_step_time += *cohort.call_time - cohort.start_time;
-  statistics_.step_task_time += cohort.task_time;
-  statistics_.network_time += batch.timing.network_time;
-  statistics_.expert_task_time +=
-      batch.timing.compute_time * batch.timing.host_thread_count;
-  if (batch.row_count < cohort.load.row_count)
-    return;  // A prompt's last layer.
-  handlers_.on_layer_complete({cohort.load, cohort.task_time,
-                               now - cohort.start_time, batch.timing,
-                               static_cast<int>(cohorts_.size())});
+  const ExpertBatch& batch = *cohort.batch;
+  const int layer_count = batch.layer + 1 - cohort.step->layer();
+  const Duration step_time = *cohort.call_time - cohort.start_time;
+  const LayerSample sample{cohort.load, cohort.task_time / layer_count,
+                           (now - cohort.start_time) / layer_count,
+                           batch.timing, static_cast<int>(cohorts_.size())};
+  for (int index = 0; index < layer_count; ++index) {
+    statistics_.call_time += sample.latency - step_time;
+    ++statistics_.call_count;
+    statistics_.call_row_count += batch.row_count;
+    statistics_.calling_step_time += step_time;
+    statistics_.step_task_time += sample.task_time;
+    statistics_.network_time += batch.timing.network_time;
+    statistics_.expert_task_time +=
+        batch.timing.compute_time * batch.timing.host_thread_count;
+    if (batch.row_count < cohort.load.row_count)
+      return;  // A prompt's last layer.
+    handlers_.on_layer_complete(sample);
+    if (offload_) offload_->RecordLayer(sample, cohort.is_offloaded);
+  }
+  statistics_.step_count += layer_count - 1;
+  statistics_.step_time += (layer_count - 1) * step_time;
 }
 
 // Also ends the cohort if that leaves it no segment.
@@ -252,7 +272,8 @@ void LayerPipeline::ForwardCompleteSegments(
   const bool is_complete =
       cohort->complete_row_count == step.batch()->row_count;
   const auto first_row = cohort->is_row_complete.begin();
-  SegmentList& ready = layers_[step.layer() + 1].ready_segments;
+  const int next_layer = cohort->batch->layer + 1;
+  SegmentList& ready = layers_[next_layer].ready_segments;
   ready.reserve(ready.size() + step.segments().size());
   // Other cores have read the segments, so each store below would miss.
   for (const auto& segment : step.segments()) {
@@ -271,13 +292,13 @@ void LayerPipeline::ForwardCompleteSegments(
       has_pending_segment = true;
       continue;
     }
-    segment->batch = step.batch();
+    segment->batch = cohort->batch;
     segment->batch_row_index = step.GetBatchRowIndex(index);
     ready.push_back(std::move(segment));
   }
   cohort->first_result_time.reset();
   if (!has_pending_segment) std::erase(cohorts_, cohort);
-  StartStep(step.layer() + 1);
+  StartStep(next_layer);
 }
 
 void LayerPipeline::FailCohort(const std::shared_ptr<Cohort>& cohort,

@@ -8,6 +8,7 @@
 
 #include "base/executor.h"
 #include "net/rpc/periodic_timer.h"
+#include "orchestrator/execution/layer_offload.h"
 #include "orchestrator/execution/layer_step.h"
 #include "orchestrator/execution/straggler_set.h"
 #include "orchestrator/expert_client/expert_client.h"
@@ -68,6 +69,9 @@ class LayerPipeline {
   // Cohorts stop merging once they have `row_count` rows.
   void set_max_row_count(int row_count) { max_row_count_ = row_count; }
 
+  // Only for urgent cohorts.
+  void set_offload(LayerOffload* offload) { offload_ = offload; }
+
   Activity GetActivity(Duration stall_time) const;
 
   RowLoad in_flight_load() const { return in_flight_load_; }
@@ -86,6 +90,10 @@ class LayerPipeline {
     std::optional<TimePoint> first_result_time;
     std::vector<bool> is_row_complete;
     int complete_row_count = 0;
+    bool is_offloaded = false;  // Also after the offload has failed.
+    // The call whose results the segments take on: the step's, or that of the
+    // next layer after an offload.
+    std::shared_ptr<ExpertBatch> batch;
   };
 
   struct Layer {
@@ -97,6 +105,7 @@ class LayerPipeline {
   void StartStep(int layer);
   SegmentList TakeRunnableSegments(int layer);
   void FinishStep(const std::shared_ptr<Cohort>& cohort);
+  bool TryOffload(const std::shared_ptr<Cohort>& cohort);
   void CallExperts(const std::shared_ptr<Cohort>& cohort);
   void RecordLoadWait(Duration load_time);
   void RecordCompleteCall(const Cohort& cohort);
@@ -115,6 +124,7 @@ class LayerPipeline {
   std::vector<Layer> layers_;  // The last entry is the output head.
   std::vector<std::shared_ptr<Cohort>> cohorts_;
   StragglerSet stragglers_{priority_, decoder_.config().layer_count};
+  LayerOffload* offload_ = nullptr;
   int max_row_count_ = kMaxExpertBatchRowCount;
   int64_t launch_count_ = 0;
   RowLoad in_flight_load_;

@@ -19,6 +19,11 @@ class DecodeScheduler {
     planner_.AddSequence(std::move(sequence), now);
   }
 
+  void SetOffload(LayerOffload& offload) {
+    context_.decode_offload = &offload;
+    pipeline_.set_offload(&offload);
+  }
+
   // Call it when `sequence` stops.
   void RemoveSequence(Sequence& sequence) { planner_.RemoveSequence(sequence); }
 

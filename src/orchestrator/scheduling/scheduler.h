@@ -44,6 +44,10 @@ class Scheduler {
     publisher_.Publish(sequence, output_token_count);
   }
 
+  // `offload` is not used by the destructor.
+  void SetDecodeOffload(LayerOffload& offload) { decode_.SetOffload(offload); }
+  const CostModel& cost_model() const { return context_.cost_model; }
+
   // Requires `peers`.
   KvExchange& kv_exchange() { return *exchange_; }
 

@@ -30,11 +30,20 @@ struct SchedulingContext {
                 const SegmentList& segments, Duration sampling_time) {
               record_pass(segments, sampling_time);
               on_pass_complete(priority, segments);
+              if (priority == Priority::kBackground) PrepareOffloads(segments);
             },
         .on_sequence_failure = fail_sequence,
         .on_capacity_available = on_capacity_available};
     return {event_loop, decoder,  expert_client,
             executor,   priority, std::move(handlers)};
+  }
+
+  void PrepareOffloads(const SegmentList& prompt_segments) const {
+    for (const auto& segment : prompt_segments) {
+      if (decode_offload && segment->samples_token &&
+          !segment->sequence->is_stopped())
+        decode_offload->PrepareSequence(*segment);
+    }
   }
 
   boost::asio::io_context& event_loop;
@@ -48,6 +57,7 @@ struct SchedulingContext {
   const std::function<void()> on_capacity_available;
   CostModel cost_model{decoder.config(), executor.worker_count()};
   FairQueue fair_queue;
+  LayerOffload* decode_offload = nullptr;
   SchedulerStatistics statistics;  // Only the counters are set.
 };
 

@@ -164,6 +164,10 @@ absl::StatusOr<ExpertControl> ParseExpertControl(const SharedBuffer& payload,
   return control;
 }
 
+absl::StatusOr<ReplyReceiver> ParseReplyReceiver(const SharedBuffer& payload) {
+  return ParseRecord<ReplyReceiver>(payload);
+}
+
 absl::StatusOr<ExpertReply> ParseExpertReply(SharedBuffer payload) {
   ASSIGN_OR_RETURN(const auto header, ParseRecord<ExpertReplyHeader>(payload));
   RETURN_IF_ERROR(CheckRange("outcome", static_cast<size_t>(header.outcome), 0,

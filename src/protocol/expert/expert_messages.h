@@ -100,6 +100,13 @@ struct ExpertControl {
   uint64_t high_experts = 0;  // Omitted from the message if it is zero.
 };
 
+// MessageType::kReplyReceiver, which the host echoes, gives its connection this
+// id. A MessageType::kForwardedCall is this record and a call. Its replies go
+// to the connection with that id, and without one it is dropped.
+struct ReplyReceiver {
+  uint64_t id = 0;
+};
+
 // A validated call.
 struct ExpertCall {
   ExpertInput GetInput(int row_index) const {
@@ -157,6 +164,7 @@ absl::StatusOr<ExpertCall> ParseExpertCall(SharedBuffer payload,
                                            const ModelConfig& config);
 absl::StatusOr<ExpertControl> ParseExpertControl(const SharedBuffer& payload,
                                                  const ModelConfig& config);
+absl::StatusOr<ReplyReceiver> ParseReplyReceiver(const SharedBuffer& payload);
 // The caller must still check the rows and the vector count against its call.
 absl::StatusOr<ExpertReply> ParseExpertReply(SharedBuffer payload);
 
