@@ -74,6 +74,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Quotas of gateways that do not hear each other (O24)](design/quota-shares.md)
 - [The cost of a refusal](design/refusal-cost.md)
 - [Rehearsal on 19 machines](design/rehearsal.md)
+- [The second rehearsal](design/second-rehearsal.md)
 - [Replays, pacing and slow orchestrators](design/replays-and-pacing.md)
 - [Confirming only replicated commits](design/replicated-results.md)
 - [Keeping 100 million requests a day](design/request-archive.md)
@@ -104,5 +105,5 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Weight reads on workers](design/weight-reads.md)
 - [Autoscaling workers](design/worker-autoscaling.md)
 - [What limits a worker with both roles](design/worker-network.md)
-- [Pairs of workers: a design, not built](design/worker-pairs.md)
+- [Pairs of workers](design/worker-pairs.md)
 - [Workloads and scenarios beyond `peak`](design/workloads.md)
