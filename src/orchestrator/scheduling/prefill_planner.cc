@@ -29,6 +29,11 @@ constexpr int kMaxCohortRowCount = 2048;
 // The same between machines, where each call has a fixed CPU cost, and a long
 // message delays decode calls.
 constexpr int kRemoteCohortRowCount = 768;
+// A cohort's attention, messages and experts run in series, while those of
+// different cohorts overlap. So with a large model or few threads, cohorts
+// shrink to this service time. See journal/design/large-model.md.
+constexpr double kMaxRemoteCohortSeconds = 0.1;
+constexpr int kMinRemoteCohortRowCount = 128;
 // Seconds of a prefill pass in queues, above which more work in flight would
 // only delay first tokens. An overload starts prompts with less slack than a
 // burst.
@@ -121,7 +126,9 @@ void PrefillPlanner::UpdateWindow() {
         row * std::clamp<double>(window_seconds_ / 2 / GetServiceSeconds(row),
                                  kMinCohortRowCount, kMaxCohortRowCount);
   } else {
-    cohort_load_ = row * kRemoteCohortRowCount;
+    cohort_load_ = row * std::clamp<double>(
+                             kMaxRemoteCohortSeconds / GetServiceSeconds(row),
+                             kMinRemoteCohortRowCount, kRemoteCohortRowCount);
     // The queue time shows what other orchestrators take of the hosts.
     const double max_queue_seconds =
         IsOverloaded() ? kMaxOverloadQueueSeconds : kMaxBurstQueueSeconds;
