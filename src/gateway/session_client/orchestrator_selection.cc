@@ -167,7 +167,8 @@ double ComputeAffinitySeconds(const OrchestratorCandidate& candidate,
       std::min(kMaxCacheSpeedup,
                (request.token_count - candidate.cached_token_count) /
                    (request.token_count - preferred.cached_token_count + 1.0));
-  if (preferred.can_send_pages)
+  // In an overload, most fetches would precede a refusal.
+  if (preferred.can_send_pages && cluster.has_spare_capacity)
     return sharing_seconds + kPrefixFetchSeconds * cache_speedup;
   return std::max(sharing_seconds, ComputeSharingSeconds(preferred, cluster)) +
          kCacheMissSeconds * cache_speedup;

@@ -228,5 +228,15 @@ TEST_F(PrefillDelaySelectionTest, KeepsAffinityInOverload) {
   EXPECT_TRUE(IsFirstSelected());
 }
 
+TEST_F(PrefillDelaySelectionTest, MovesNoPrefixInOverload) {
+  for (OrchestratorCandidate& candidate : candidates_)
+    candidate.full_fraction = 0.9;
+  first_.cached_token_count = 1216;
+  first_.can_send_pages = true;
+  first_.expert_cross_entropy = 6;
+
+  EXPECT_TRUE(IsFirstSelected());
+}
+
 }  // namespace
 }  // namespace moeserve
