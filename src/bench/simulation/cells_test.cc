@@ -155,9 +155,8 @@ TEST_F(CellsTest, LossOfTheFastestWorkerStallsOnlyItsStreamsForTwoSeconds) {
   CheckLossOfTheFastestWorker(/*rate=*/62);
 }
 
-TEST_F(CellsTest, KnownIssueLossOfTheFastestWorkerNearCapacity) {
-  ExpectKnownIssue(
-      [](int seed) { CheckLossOfTheFastestWorker(/*rate=*/70, seed); });
+TEST_F(CellsTest, LossOfTheFastestWorkerNearCapacityStallsOnlyItsStreams) {
+  CheckLossOfTheFastestWorker(/*rate=*/70);
 }
 
 TEST_F(CellsTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffAndReturns) {
