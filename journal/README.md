@@ -39,6 +39,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [The spool, and final billing periods](design/delivery-spool.md)
 - [Knowing which tokens were delivered](design/delivery-tracking.md)
 - [Deploying from an inventory](design/deployment.md)
+- [One playbook for the fleet](design/playbook.md)
 - [Releasing blocks before their idle timeout](design/early-release.md)
 - [No password in clear text, and a required choice for backups](design/encryption.md)
 - [Monthly caps: reserve calls before they are delivered](design/escrow.md)

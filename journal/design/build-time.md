@@ -73,3 +73,9 @@ With UBSan, clang had not finished one kernel file after 10 minutes, so the kern
 No clang-tidy check takes over 10% of its time, so there is no cheap saving left there. The largest
 unit test needs 1.3 GB. A whole run on two cores has not been timed; by these figures its builds
 take about 40 minutes.
+
+## The order of the tests
+
+pytest ran the files in alphabetical order, so the long files of `replication/` and `restore/` started late. They now start by recorded
+duration, as do ctest's sharded programs. The client libraries install during the builds, and their two files run at once. The gain has not been measured.
+Running the fuzzers or the sanitizers beside the cluster tests was rejected: a fuzzer's time would cover fewer inputs, and tests with timeouts would get less CPU.

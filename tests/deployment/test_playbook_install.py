@@ -3,17 +3,16 @@
 import pytest
 
 from harness.background_load import make_verified_load
-from harness.backups import NO_ADMISSION_FLAGS
-from harness.deployment import SMALL_NODE_FLAGS, try_get_json
+from harness.deployment import try_get_json
 from harness.namespaces import can_create_hosts
-from harness.playbook import ENDPOINT_TABLE, create_hosts
+from harness.playbook import INVENTORY_HEADER, create_hosts
 from harness.program import wait_until
 from test_deployment import assert_billed_once, wait_for_replication
 from test_packages import find_package
 
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
 
-INVENTORY = ENDPOINT_TABLE + SMALL_NODE_FLAGS + NO_ADMISSION_FLAGS + """
+INVENTORY = INVENTORY_HEADER + """
 install.model-source = "model"
 install.certificate-source = "certificate.pem"
 install.key-source = "certificate.pem.key"

@@ -6,10 +6,9 @@ import sys
 import pytest
 
 from harness.background_load import make_verified_load
-from harness.backups import NO_ADMISSION_FLAGS
-from harness.deployment import SMALL_NODE_FLAGS, install_certificate
+from harness.deployment import install_certificate
 from harness.namespaces import MODEL_DIRECTORY, can_create_hosts
-from harness.playbook import ENDPOINT_TABLE, build_package, create_hosts
+from harness.playbook import INVENTORY_HEADER, build_package, create_hosts
 from harness.program import PREVIOUS_BINARY, run_moeserve, wait_until
 from test_deployment import assert_billed_once, wait_for_replication
 from test_packages import find_package
@@ -21,7 +20,7 @@ pytestmark = [
 ADDRESSES = {"control-1": "10.9.0.1", "control-2": "10.9.0.2", "control-3": "10.9.0.3",
              "worker-1": "10.9.0.11", "worker-2": "10.9.0.12"}
 # On a busy machine, a switchover can outlast the default ledger-timeout.
-INVENTORY = ENDPOINT_TABLE + SMALL_NODE_FLAGS + NO_ADMISSION_FLAGS + f"""
+INVENTORY = INVENTORY_HEADER + f"""
 flags.gateway.ledger-timeout = 60
 model-dir = "{MODEL_DIRECTORY}"
 [hosts]

@@ -9,12 +9,17 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness.deployment import CERTIFICATE_FILE, CLIENT_ADDRESS, KEY_FILE, Deployment
+from harness.backups import NO_ADMISSION_FLAGS
+from harness.deployment import (CERTIFICATE_FILE, CLIENT_ADDRESS, KEY_FILE, SMALL_NODE_FLAGS,
+                                Deployment)
 from harness.files import create_temporary_directory
 from harness.namespaces import NamespaceHost, enter_private_network
 from harness.program import REPOSITORY_ROOT, TIMEOUT_SECONDS
 
-ENDPOINT_TABLE = f"""
+# Delayed expert calls make the streams outlast restarts, and leave the cores to Ansible.
+INVENTORY_HEADER = SMALL_NODE_FLAGS + NO_ADMISSION_FLAGS + f"""
+flags.expert-host.fault-delay-fraction = 1
+flags.expert-host.fault-delay = 0.001
 endpoint = {{certificate-file = "{CERTIFICATE_FILE}", key-file = "{KEY_FILE}"}}
 """
 
