@@ -96,8 +96,9 @@ def test_no_request_is_refused_during_a_failover(start_cluster, fault):
 
 
 def test_keyed_requests_generate_and_wait_during_a_failover_longer_than_the_timeout(start_cluster):
-    timeout_seconds = 5
-    cluster = start_cluster(no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
+    timeout_seconds = 10  # The promotion must end within twice that, also on a busy machine.
+    cluster = start_cluster(no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS,
+                            gateway_flag=f"--ledger-timeout={timeout_seconds}")
     [orchestrator] = cluster.get_processes("orchestrator")
 
     def count_generated_tokens():

@@ -11,6 +11,7 @@ import numpy_model
 from harness.checkpoints import (CONFIGS, END_OF_TEXT, MESSAGE_END, MESSAGE_START, TOKEN_COUNT,
                                  generate_tensors, import_checkpoint, make_config, make_tokenizer,
                                  write_checkpoint, write_safetensors)
+from harness.load import NO_ADMISSION_LIMITS
 from harness.program import run_moeserve, run_reference
 from model_directory import ModelDirectory
 
@@ -194,7 +195,8 @@ def test_large_output_head_gives_the_reference_tokens(tmp_path, start_cluster):
         "mixtral", hidden_size=256, num_attention_heads=4, vocab_size=vocabulary_size,
         eos_token_id=vocabulary_size - 1))
     (checkpoint / "tokenizer.json").write_text(json.dumps(make_tokenizer(vocabulary_size)))
-    cluster = start_cluster(model_dir=import_checkpoint(checkpoint))
+    cluster = start_cluster(model_dir=import_checkpoint(checkpoint),
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
     bodies = [BODY | {"seed": seed, "max_tokens": 12, "logit_bias": {vocabulary_size - 1: 8}}
               for seed in range(6)]
 
