@@ -40,3 +40,10 @@ The five-minute window and the surge were not run at this size.
 After the autoscaled ramp of cbfc4e8, at 42 requests/s: the host of the primary, a gateway and the leading controller lost power and its unsynced writes.
 Then another ledger host and a worker were cut off for 25 s. Then all three ledger hosts and both gateways lost power together. Every request was good again 46 s after that.
 The load generator found no violation in 3.5 million tokens and 11,599 resumes; it compared 1,500 streams with the reference.
+
+## The run of 0.8.0
+
+Questions that no smaller cluster answers, since links, cells and the ledger's load only reach their full size here:
+
+1. Are 30,000 streams and 1,400 requests/s 99% good for five minutes, from an idle start? [The rehearsal](second-rehearsal.md) passed 6.4 requests/s for each worker, so it takes 222 of them.
+2. What do the losses of a worker, a gateway host, the ledger's primary and a tenth of the workers cost at that load?
