@@ -88,7 +88,7 @@ absl::Status RunBenchmark(const Options& options) {
                       options.scheduler);
   const ClosedLoop closed_loop(event_loop, scheduler, options.concurrency);
 
-  EventLoopWorker worker(pool);
+  EventLoopWorker worker(pool, [&] { event_loop.poll(); });
   const auto run_for = [&](double seconds) {
     for (const TimePoint end_time = Clock::now() + FromSeconds(seconds);
          Clock::now() < end_time;) {
