@@ -39,3 +39,40 @@ in any order, which was harmless while only the last one had work there. Scored 
 
 lm-evaluation-harness finds the id of `<s>` by tokenizing the text that `/tokenizer_info` reports. No text encodes to a special token here, so it would
 have scored with a wrong prefix, silently. The texts are null, and a task that needs the prefix then fails without `custom_prefix_token_id`.
+
+## Measurements
+
+`standard` on 7 cores of a shared machine, with the client on another. One request at a time, three times each, in ms:
+
+| Request | 30 prompt tokens | 4,000 | Calls at 4,000 |
+|---|---|---|---|
+| One token | 26, 25, 31 | 269, 285, 334 | 368,004 |
+| `echo`, `logprobs: 1`, `max_tokens: 0` | 27, 23, 82 | 294, 307, 353 | 383,904 |
+| `prompt_logprobs: 20`, `max_tokens: 0`; 5.4 MB at 4,000 | 25, 24, 85 | 366, 391, 427 | 383,904 |
+| 32 tokens | 327, 240, 350 | 672, 643, 635 | 370,980 |
+| The same with `n: 8` | 788, 637, 839 | 1,030, 1,000, 1,399 | 392,484 |
+| The same as an array of 8 copies of the prompt | 332, 360, 488 | 3,125, 3,058, 3,106 | 2,967,840 |
+
+I took the short prompt's row for forks that wait. They do not: their first tokens came 11 to 17 ms after the first choice's. The copies of an array
+have one seed, so they read the same experts. In a second run, 8 distinct prompts took 423 to 525 ms, and `n: 8` 411 to 531.
+
+`peak` with 48 closed-loop clients, 14 s a run, alternated with the parent commit on equal seeds:
+
+| | Before | After |
+|---|---|---|
+| Good tokens/s | 1,543, 1,429, 1,380 | 1,463, 1,413, 1,461 |
+| The gateway's CPU time per token, in µs | 52, 52, 51 | 52, 55, 51 |
+
+## Checks
+
+The request simulation passes seeds 1 to 50,000. Temporary patches show what it detects:
+
+| Patch | Rule | Failed seeds |
+|---|---|---|
+| A scored request has the ordinary rates | `wrong_bill` | 353 of 1,000 |
+| Each choice publishes the billed count of all | `unbilled_prefix` | 377 of 1,000 |
+| A resume loses its grammar | `wrong_token` | 100 of 1,000 |
+| A resume of several scored choices skips recorded tokens | `wrong_token` | 4 of 1,000 |
+| Two patches: choices take no slots; a resume does not check them | `max_streams` | Each at least 2 of 15,000, but none of the first 1,000, so `test_choices.py` has both cases |
+
+Three runs of the fault harness with `--choice-tenant-rate` had 849 such records and 50 faults, and no violation.

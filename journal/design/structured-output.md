@@ -50,9 +50,20 @@ Pydantic writes `uniqueItems` for a `set`, which no context-free grammar express
 | Reject a repeat at its closing quote | Rejected. A string at its maximum length, or a second `0`, then has no continuation |
 | A state with the earlier elements, which consumes a byte only if a new value starts so | Chosen. The search follows only prefixes of earlier elements. It needs one spelling for each value, so fractions and objects still get a 400 |
 
+150 tokens of a set of strings took 773 to 1,256 ms on `standard`, and those of a list 835 to 1,267 ms, in three runs each.
+
 ## Goodput
 
-The target is 90% of `chat`'s goodput. **It was not measured directly**: the machine had a load average near 90, and the same workload varied by more than 2×.
+The target is 90% of `chat`'s goodput. On 7 reserved cores of a shared machine, with `standard`, 48 closed-loop clients and 14 s a run, alternated on one cluster:
+
+| | `chat` | `structured` |
+|---|---|---|
+| Good tokens/s | 1,198, 1,218, 1,178 | 1,209, 1,078, 1,124 |
+| CPU time of all roles per token, in µs | 4,539, 4,050, 4,522 | 4,148, 4,694, 4,358 |
+
+The means give 95% of the goodput at 101% of the CPU time; the worst pair gives 89%. Each run has its own prompts. No open-loop rate was searched.
+
+An earlier attempt failed: the machine had a load average near 90, and the same workload varied by more than 2×.
 
 | `standard` on 3 shared cores, 20 s a run, in the order of each row | `chat` | `structured` |
 |---|---|---|

@@ -133,7 +133,8 @@ def check_request(request, fault_log):
     if request.idempotency_key and len(request.rows) > 1:
         yield "duplicate_request", f"one Idempotency-Key has the rows {request.rows}"
     for response in request.attempts:
-        if response.status not in (None, *stream_checks.EXPECTED_STATUSES[response.kind]):
+        # A gateway may not know the new tenant's key yet.
+        if response.status not in (None, 401, *stream_checks.EXPECTED_STATUSES[response.kind]):
             yield "unexpected_status", f"got {response.status}: {response.content}"
         if response.is_successful:
             yield from check_ending(request, response)
