@@ -194,6 +194,11 @@ In the system's profile, most time in the other row kernels was one cache miss a
 `NormalizeAndQuantize()` on its output. Those lines are now prefetched. One core cannot show that gain,
 and I did not measure it separately.
 
+## The limit of weight reads on Zen 5
+
+Decode calls of 28 to 33 rows read their weights at an estimated 7 GB/s per core. A read-only probe over shuffled experts reached 8.6 GB/s per core on 8 cores of a
+shared VM, and 8.0 to 11.0 with software prefetch at 2 to 16 KB, which is within its noise. Four to 16 interleaved streams gave 5.4 to 6.8. So the kernel was not changed.
+
 ## Not built
 
 - Several threads on one invocation of `large` were built later; see [cohort-counts.md](cohort-counts.md).

@@ -59,6 +59,27 @@ Time of a decode layer outside its computation, in µs, from about 3,500 layers 
 
 The first column's differences are noise. A sleeping loop has no standby: Asio runs a handler directly after `epoll_wait()`, so no lock can go between them.
 
+## Goodput with steal time
+
+Zen 3, in an open loop near capacity, with prompts of 500 and outputs of 100 tokens and windows of 28 s. Both layouts ran at once, on separate cores.
+The builds alternated, with seeds 1, 2 and 3. "After" adds the standby and [borrowed cores](wake-ups.md). Good tokens/s:
+
+| | No steal time | 5%, in bursts of 10 ms | Kept, % |
+|---|---|---|---|
+| 12 cores as one machine, 23 requests/s; before | 1,830, 2,110, 2,243 | 1,572, 1,850, 1,988 | 86, 88, 89 |
+| After | 1,902, 2,248, 2,298 | 1,752, 2,222, 2,230 | 92, 99, 97 |
+| Three 4-core workers, 13 requests/s; before | 1,143, 1,252, 1,187 | 882, 1,194, 1,163 | 77, 95, 98 |
+| After | 1,158, 1,284, 1,242 | 1,091, 1,207, 1,215 | 94, 94, 98 |
+
+The rates were fixed, not searched. Without steal time 87 to 100% of the requests were good, so the runs with spare capacity overstate the part that is kept.
+The emulation is also milder than a hypervisor, because the guest can move an unpinned event loop off the core.
+
+In a saturating closed loop on Zen 5 before these changes, one run each, 8 cores kept 80% as one machine, but 52% as two workers. There a decode layer
+grew by only about 11% at equal rows; the planner then halved the cohorts, which read the weights twice, and admission refused more. That case was not repeated.
+
+Non-repeatable tasks cost little: decode jobs that waited for one added 7 to 28 µs to the mean attention step, and jobs that started late under 15 µs. So prefill
+tasks that spin for a preempted projection hardly delay the other process, against my guess, and remain as they are.
+
 ## What failed
 
 - **One deadline per job**, 2.5 mean task times after its last task started. On `large` it repeated up to 5,300
