@@ -57,6 +57,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Routing expert calls by latency](design/latency-routing.md)
 - [Splitting a layer over hosts](design/layer-splitting.md)
 - [Failover of the ledger](design/ledger-failover.md)
+- [Lost and paused machines](design/lost-and-paused-machines.md)
 - [The ledger member in C++](design/ledger-member.md)
 - [Ledger writes: ownership and unknown outcomes](design/ledger-protocol.md)
 - [Ledger throughput and growth](design/ledger-throughput.md)

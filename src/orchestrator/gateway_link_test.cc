@@ -105,6 +105,27 @@ TEST_F(GatewayLinkTest, KeepsTheTokensOfADetachedSessionLongerThanItsMemory) {
   EXPECT_THAT(detached_sessions_.ListRequestIds(), testing::IsEmpty());
 }
 
+TEST_F(GatewayLinkTest, FlushesReportsOnlyIfARequiredOneIsUnsent) {
+  const auto connection = std::make_shared<FakeConnection>();
+  const auto link = std::make_shared<GatewayLink>(
+      GatewayLink::Dependencies{event_loop_, model_.config(), tokenizer_,
+                                scheduler_, detached_sessions_},
+      connection);
+  wire::RoutingReport report;
+  report.add_page_changes(2);
+  const TimePoint marker_time = Clock::now() - std::chrono::nanoseconds(1);
+  const auto count_flushed_messages = [&](TimePoint required_time) {
+    link->QueueReport(report);
+    link->FlushReports(required_time);
+    return connection->TakeMessages<wire::SessionEvents>().size();
+  };
+
+  EXPECT_EQ(count_flushed_messages(TimePoint::min()), 0);
+  EXPECT_EQ(count_flushed_messages(marker_time), 1);
+  EXPECT_EQ(count_flushed_messages(marker_time), 0);
+  EXPECT_EQ(count_flushed_messages(Clock::now()), 1);
+}
+
 TEST_F(GatewayLinkTest, DetachedReplaySendsItsKnownTokensUnlessItHasLogprobs) {
   for (const std::optional<int> logprob_count :
        {std::optional<int>(), std::optional(0)}) {

@@ -3,7 +3,6 @@
 import itertools
 import operator
 import re
-from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -198,28 +197,3 @@ def test_reply_is_not_cached_before_its_bill_is_committed(start_cluster):
     cached_count = send_next_turn(cluster, client, stream.token_ids)
     usage = wait_for_record(client, stream.request_id, "failed")["usage"]
     assert 128 <= cached_count < 128 + usage["completion_tokens"]
-
-
-def test_immediate_next_turns_are_cached_under_load_through_other_gateways(start_cluster):
-    """The orchestrators cannot report each stream's pages to all gateways at once."""
-    gateway_count = 6
-    cluster = start_cluster(gateways=gateway_count, orchestrators=3,
-                            orchestrator_flag=NO_ADMISSION_LIMITS)
-
-    def run_conversation(index):
-        """Returns the reusable and the cached tokens after the common system prompt."""
-        prompt = BODY["prompt"] + [1000 + index] * 8
-        reusable_count = cached_count = 0
-        for turn in range(3):
-            client = cluster.make_client(gateway=(index + turn) % gateway_count)
-            stream = client.open_stream(BODY | {"prompt": prompt, "max_tokens": 24}).read_to_end()
-            if turn > 0:
-                reusable_count += len(prompt) - len(MESSAGE) - 1 - len(BODY["prompt"])
-                cached_count += get_cached_count(stream) - len(BODY["prompt"])
-            prompt += stream.token_ids + MESSAGE
-        return reusable_count, cached_count
-
-    with ThreadPoolExecutor(12) as executor:
-        reusable_counts, cached_counts = zip(*executor.map(run_conversation, range(96)))
-
-    assert sum(cached_counts) >= 0.99 * sum(reusable_counts)

@@ -73,6 +73,7 @@ class SchedulerTest : public testing::Test {
               stream.tokens.push_back(token);
               return stream.tokens.size() < stream.request.max_tokens;
             },
+        .on_pending_prefix = request_.on_pending_prefix,
         .on_failure =
             [&stream](const absl::Status& status) {
               stream.failure = status;
@@ -236,6 +237,45 @@ TEST_F(SchedulerTest, ReportsPagesFromTheLastTokenOn) {
   EXPECT_EQ(kv_cache_->prefix_cache().GetPageCount(), 0);
   streams_.clear();
   RunUntil([&] { return kv_cache_->prefix_cache().ListPageHashes().empty(); });
+}
+
+TEST_F(SchedulerTest, LastTokenOfAStreamRequiresOnlyTheReportOfItsMarker) {
+  CreateScheduler(2);
+  request_.publication_time = wire::PUBLICATION_TIME_EVERY_TOKEN;
+  std::vector<TimePoint> required_times;
+  request_.on_pending_prefix = [&](TimePoint time) {
+    required_times.push_back(time);
+  };
+  const Stream* stream = StartStream(MakeRequest(70, 30));
+  RunUntil([&] { return stream->tokens.size() == 8; });
+  const TimePoint marker_time = Clock::now();
+  EXPECT_THAT(kv_cache_->prefix_cache().ListPageHashes(),
+              testing::Contains(ComputeAllPageHashes(request_.tenant,
+                                                     stream->sequence->tokens)
+                                    .back()));
+
+  RunUntilIdle();
+
+  EXPECT_THAT(required_times,
+              testing::ElementsAre(TimePoint::min(),
+                                   testing::AllOf(testing::Gt(TimePoint::min()),
+                                                  testing::Le(marker_time))));
+  streams_.clear();
+  RunUntil([&] { return kv_cache_->prefix_cache().ListPageHashes().empty(); });
+}
+
+TEST_F(SchedulerTest, LastTokenOfAStreamWithoutAMarkerRequiresAllReports) {
+  CreateScheduler(2);
+  request_.publication_time = wire::PUBLICATION_TIME_EVERY_TOKEN;
+  TimePoint required_time;
+  request_.on_pending_prefix = [&](TimePoint time) { required_time = time; };
+  const Stream* stream = StartStream(MakeRequest(70, 7));
+  RunUntil([&] { return stream->tokens.size() == 6; });
+  const TimePoint time = Clock::now();
+
+  RunUntilIdle();
+
+  EXPECT_GE(required_time, time);
 }
 
 TEST_F(SchedulerTest, NextTurnWaitsForThePublicationOfItsPrefix) {
