@@ -19,6 +19,8 @@ The last report now waits only for gateways that were sent the marker, so the ru
 In two groups, with 8 gateways and 44 orchestrators, 48 clients ran 1,000 conversations of four turns, each turn at once and through another gateway. Of the 213,000 reusable tokens after the system prompt,
 99.88% and 98.65% were cached before, and all of them in the one run between those. The same check with a threshold is not in the test suite: on busy cores, a silent orchestrator also loses a turn.
 
+In the simulation, which has no pending pages, `multi-turn` on 44 workers in two groups had 100% cached at 260 requests/s, where all were good, and 99.8% at 290, where a fifth was refused.
+
 Not covered: a client that abandons a stream within 0.35 s of its first token, and at once continues it through another gateway.
 
 ## A paused worker

@@ -124,3 +124,15 @@ def test_keyed_requests_generate_and_wait_during_a_failover_longer_than_the_time
         assert [stream.token_ids for stream in streams] == [first.token_ids] * 10
         assert streams[0].request_id == first.request_id
         wait_until(lambda: standby.count_requests() == 10, "one bill for each key")
+
+
+def test_request_is_refused_if_the_standby_is_not_promoted(start_cluster):
+    cluster = start_cluster(no_restart=True, gateway_flag="--ledger-timeout=2")
+    with add_standby(cluster) as (client, _, _):
+        kill_processes(cluster.get_pids("postgres"))
+        start_time = time.monotonic()
+
+        response = client.complete(SHORT_BODY)
+
+        assert response.parse_json(503)["error"]["code"] == "ledger_unavailable"
+        assert time.monotonic() - start_time < 2 * 2 + 5  # With a margin for a busy machine.
