@@ -213,6 +213,10 @@ void SimulatedCluster::ScheduleRequest(std::vector<SimulatedPrompt> prompts,
       std::move(prompts), tenant_weight);
 }
 
+void SimulatedCluster::ScheduleCutOff(TimePoint time) {
+  for (SimulatedGateway& gateway : gateways_) gateway.ScheduleCutOff(time);
+}
+
 bool SimulatedCluster::HasUnfinishedRequest() const {
   return std::ranges::any_of(gateways_, [](const SimulatedGateway& gateway) {
     return gateway.unfinished_request_count() > 0;

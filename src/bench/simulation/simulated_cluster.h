@@ -93,6 +93,8 @@ class SimulatedCluster {
   // Sends the request to the next gateway in turn.
   void ScheduleRequest(std::vector<SimulatedPrompt> prompts,
                        double tenant_weight);
+  // All clients disconnect at `time`.
+  void ScheduleCutOff(TimePoint time);
   bool HasUnfinishedRequest() const;
 
   Machine& GetWorker(int index) { return machines_[index]; }

@@ -174,9 +174,10 @@ size_t SimulatedConnection::CountBytes(const Frame& frame) const {
 }
 
 TimePoint SimulatedConnection::ProcessPackets(size_t byte_count) const {
-  return process_.machine().ProcessPackets(network_.cpu_seconds_per_message +
-                                           byte_count *
-                                               network_.cpu_seconds_per_byte);
+  return process_.machine().ProcessPackets(
+      network_.cpu_seconds_per_message +
+          byte_count * network_.cpu_seconds_per_byte,
+      network_.serial_fraction);
 }
 
 void SimulatedConnection::CheckLiveness() {

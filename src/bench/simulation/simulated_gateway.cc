@@ -62,6 +62,17 @@ void SimulatedGateway::ScheduleRequest(std::vector<SimulatedPrompt> prompts,
                   });
 }
 
+void SimulatedGateway::ScheduleCutOff(TimePoint time) {
+  process_.PostAt(time, [this] {
+    while (!clients_.empty()) clients_.front().CutOff();
+  });
+}
+
+void SimulatedGateway::Client::CutOff() {
+  record_.is_cut_off = true;
+  Finish(bench::Outcome::kUnfinished);
+}
+
 void SimulatedGateway::Client::Start(std::list<Client>::iterator entry,
                                      double tenant_weight,
                                      const PromptGroup& group) {

@@ -36,6 +36,9 @@ class SimulatedGateway {
   void ScheduleRequest(std::vector<SimulatedPrompt> prompts,
                        double tenant_weight);
 
+  // All clients disconnect at `time`.
+  void ScheduleCutOff(TimePoint time);
+
   int unfinished_request_count() const { return unfinished_request_count_; }
 
  private:
@@ -49,6 +52,7 @@ class SimulatedGateway {
     // `entry` is this client in the gateway's list.
     void Start(std::list<Client>::iterator entry, double tenant_weight,
                const PromptGroup& group);
+    void CutOff();  // Destroys the client.
 
    private:
     void HandleAdmission(int cached_token_count) override;

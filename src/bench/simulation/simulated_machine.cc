@@ -78,30 +78,42 @@ TimePoint Machine::PreemptCore(int core_index, Duration duration) {
   return core.preempted_until;
 }
 
-TimePoint Machine::ProcessPackets(double cpu_seconds) {
+TimePoint Machine::ProcessPackets(double cpu_seconds, double serial_fraction) {
   const Duration duration = FromSeconds(cpu_seconds / condition_.speed);
   busy_time_ += duration;
   const int core_index = SelectCore(/*avoids_compute_cores=*/false);
-  const TimePoint end_time = DrawStartTime(core_index) + duration;
+  TimePoint start_time = DrawStartTime(core_index);
   PreemptCore(core_index, duration);
-  return end_time;
+  if (serial_fraction > 0) {
+    start_time = std::max(start_time, serial_processing_end_time_);
+    serial_processing_end_time_ =
+        start_time + FromSeconds(serial_fraction * ToSeconds(duration));
+  }
+  return start_time + duration;
 }
 
-void Machine::StartStealing(double fraction, Duration burst) {
-  const Duration mean_interval =
-      FromSeconds(ToSeconds(burst) * (1 - fraction) / fraction);
+void Machine::StartStealing(double fraction, Duration mean_burst,
+                            bool has_random_bursts) {
+  mean_steal_interval_ =
+      FromSeconds(ToSeconds(mean_burst) * (1 - fraction) / fraction);
+  has_random_bursts_ = has_random_bursts;
+  mean_steal_burst_ = mean_burst;
   for (int index = 0; index < core_count(); ++index)
-    ScheduleSteal(index, mean_interval, burst);
+    ScheduleSteal(index, mean_burst);
 }
 
-void Machine::ScheduleSteal(int core_index, Duration mean_interval,
-                            Duration burst) {
-  events_.Schedule(
-      Clock::now() + burst + events_.DrawExponential(mean_interval), [=, this] {
-        PreemptCore(core_index, burst);
-        RepeatStalledTask(cores_[core_index]);
-        ScheduleSteal(core_index, mean_interval, burst);
-      });
+void Machine::ScheduleSteal(int core_index, Duration previous_burst) {
+  events_.Schedule(Clock::now() + previous_burst +
+                       events_.DrawExponential(mean_steal_interval_),
+                   [=, this] {
+                     const Duration burst =
+                         has_random_bursts_
+                             ? events_.DrawExponential(mean_steal_burst_)
+                             : mean_steal_burst_;
+                     PreemptCore(core_index, burst);
+                     RepeatStalledTask(cores_[core_index]);
+                     ScheduleSteal(core_index, burst);
+                   });
 }
 
 // The second run takes no core from other tasks, because it is rare.

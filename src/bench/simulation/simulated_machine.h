@@ -42,12 +42,14 @@ class Machine {
   // preemption. Returns the end time.
   TimePoint PreemptCore(int core_index, Duration duration);
 
-  // Runs `cpu_seconds` of network processing for one message. Returns its end
+  // Runs `cpu_seconds` of network processing for one message, of which
+  // `serial_fraction` runs on one thread for all messages. Returns its end
   // time.
-  TimePoint ProcessPackets(double cpu_seconds);
+  TimePoint ProcessPackets(double cpu_seconds, double serial_fraction);
 
   // From now on, a hypervisor takes each core for `fraction` of the time.
-  void StartStealing(double fraction, Duration burst);
+  void StartStealing(double fraction, Duration mean_burst,
+                     bool has_random_bursts);
 
   // Returns the time that this machine needs for the charged CPU time.
   Duration GetChargedTime() const;
@@ -77,13 +79,17 @@ class Machine {
   static bool StartWork(Core& core);
   static bool StartComputeTask(Core& core, Priority priority);
   void RepeatStalledTask(Core& core);
-  void ScheduleSteal(int core_index, Duration mean_interval, Duration burst);
+  void ScheduleSteal(int core_index, Duration previous_burst);
 
   EventQueue& events_;
   const std::string name_;
   Condition condition_;
   std::vector<Core> cores_;
   Duration busy_time_{};
+  TimePoint serial_processing_end_time_;
+  Duration mean_steal_burst_{};
+  Duration mean_steal_interval_{};
+  bool has_random_bursts_ = false;
 };
 
 }  // namespace moeserve::simulation

@@ -20,6 +20,8 @@ struct NetworkOptions {
   // CPU time outside the process, at each end.
   double cpu_seconds_per_message = 40e-6;
   double cpu_seconds_per_byte = 2.7e-9;
+  // The part of that time on one thread of the machine, as in a tunnel.
+  double serial_fraction = 0;
   // The event loop's time at each end, beyond that for a local message.
   double event_loop_seconds_per_message = 0;
   // The fraction of messages that wait for a retransmission timeout, and delay

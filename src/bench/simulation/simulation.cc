@@ -51,12 +51,13 @@ void ScheduleFaults(const Scenario& scenario, EventQueue& events,
       if (steal.worker_index != index &&
           steal.worker_index != StealTime::kAllWorkers)
         continue;
-      cluster.GetWorker(index).StartStealing(steal.fraction,
-                                             FromSeconds(steal.burst_s));
+      cluster.GetWorker(index).StartStealing(
+          steal.fraction, FromSeconds(steal.burst_s), steal.has_random_bursts);
     }
   }
   for (const Stall& stall : scenario.stalls)
-    ScheduleStall(events, cluster, stall, start_time);
+    ScheduleStall(events, cluster, stall,
+                  start_time + FromSeconds(stall.start_s));
   for (const WorkerLoss& loss : scenario.worker_losses) {
     events.Schedule(start_time + FromSeconds(loss.time_s),
                     [&] { cluster.PauseWorker(loss.worker_index); });
@@ -145,13 +146,13 @@ absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario) {
   traffic.workload.seconds_per_token =
       ToSeconds(scenario.cluster.orchestrator.scheduler.gap_limit);
   for (bench::TraceRequest& request :
-       GenerateTraffic(traffic, scenario.window.end_s, scenario.seed)) {
+       GenerateTraffic(traffic, scenario.GetEndSeconds(), scenario.seed)) {
     result.records.push_back({.request = std::move(request)});
   }
 
   EventQueue events(scenario.seed);
   const TimePoint start_time = Clock::now() + kStartupTime;
-  const TimePoint end_time = start_time + FromSeconds(scenario.window.end_s);
+  const TimePoint end_time = start_time + FromSeconds(scenario.GetEndSeconds());
   SimulatedCluster cluster(events, scenario.cluster, config, start_time);
   ScheduleRequests(scenario.traffic, cluster, result);
   ScheduleFaults(scenario, events, cluster, start_time);
@@ -161,6 +162,7 @@ absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario) {
           SubtractCounters(cluster.ReadCounters(), result.window_counters);
     });
   }
+  if (scenario.overrun_s > 0) cluster.ScheduleCutOff(end_time);
   events.RunUntil(start_time);
   while (Clock::now() < end_time ||
          (cluster.HasUnfinishedRequest() &&

@@ -19,6 +19,7 @@ struct StealTime {
   int worker_index = kAllWorkers;
   double fraction = 0;
   double burst_s = 0;
+  bool has_random_bursts = false;  // Exponential, with a mean of `burst_s`.
 };
 
 // The processes of a worker stop for `duration_s` in every `period_s`.
@@ -26,6 +27,7 @@ struct Stall {
   int worker_index = 0;
   double duration_s = 0;
   double period_s = 0;
+  double start_s = 0;
 };
 
 // A worker stops, without closing its connections.
@@ -64,9 +66,14 @@ struct DiskSlowdown {
 };
 
 struct Scenario {
+  double GetEndSeconds() const { return window.end_s + overrun_s; }
+
   uint64_t seed = 1;
   // Requests arrive from time 0, when all experts are cold, until its end.
   bench::Window window{.start_s = 30, .end_s = 60};
+  // If positive, they arrive for this much longer, as in `moeserve bench`, and
+  // then all streams are cut off. Otherwise the last ones run at a lower load.
+  double overrun_s = 0;
   ClusterOptions cluster;
   TrafficOptions traffic;
   std::vector<StealTime> steal_times;

@@ -186,6 +186,7 @@ int RunProgram(int argc, char** argv) {
   bool is_office_day = false;
   bool has_log = false;
   bool has_shared_vms = false;
+  double busy_vm_steal_fraction = 0;
   bool has_noise_episodes = false;
   app.add_option("--seed", scenario.seed,
                  "Seed of the traffic and the hardware");
@@ -193,6 +194,9 @@ int RunProgram(int argc, char** argv) {
                 "Seconds of arrivals before the window");
   AddNumberFlag(app, "--duration", duration_s, 1.0, 86400.0,
                 "Seconds of the measured window");
+  AddNumberFlag(app, "--overrun", scenario.overrun_s, 0.0, 86400.0,
+                "Seconds of arrivals after the window, after which streams are "
+                "cut off; 0 lets all streams end");
   app.add_flag("--timeline", has_timeline, "Print a row for each second");
   app.add_flag("--office-day", is_office_day,
                "Make the whole run an office day whose peak is --rate");
@@ -200,6 +204,9 @@ int RunProgram(int argc, char** argv) {
   app.add_flag("--shared-vms", has_shared_vms,
                "Model unequal VMs on shared hosts; overrides the delay and CPU "
                "flags of the network");
+  AddNumberFlag(app, "--busy-vms", busy_vm_steal_fraction, 0.0, 0.3,
+                "Model VMs on overloaded hosts, with this mean steal time; "
+                "overrides the same flags");
   app.add_flag("--noise-episodes", has_noise_episodes,
                "Keep a changing fourteenth of the workers at half speed with 4 "
                "ms more delay");
@@ -216,6 +223,7 @@ int RunProgram(int argc, char** argv) {
     }
   }
   if (has_shared_vms) UseSharedVms(scenario);
+  if (busy_vm_steal_fraction > 0) UseBusyVms(scenario, busy_vm_steal_fraction);
   if (has_noise_episodes) AddNoiseEpisodes(scenario);
   spdlog::set_level(has_log ? spdlog::level::info : spdlog::level::off);
   RetainFreedHeapMemory();
