@@ -45,6 +45,20 @@ load read 42.7 a minute after a start from idle. The simulation showed a lag of 
 of 11.3 in an overload. All averages now shorten in a surge, which gave 3.1 and 11.5; cutting their weight at its onset added a few percent.
 The steady load on real VMs has not been read. If it is still 20% low, the cluster would shrink into saturation and grow again.
 
+## Ramps
+
+The forecast extrapolated only the part of a rise that exceeded the noise, between means of 15 and 60 s, so it trailed a ramp for a minute. It now takes the whole slope from
+double exponential smoothing, once that exceeds 4.5 standard errors. Refused requests in a sevenfold ramp of two minutes, as means of ten seeds of the fluid model:
+
+| First rate; start time | Before | After |
+|---|---|---|
+| 6 requests/s; 20 s | 1.6% | 0.9% |
+| 60 requests/s; 20 s | 7.3% | 3.8% |
+| 6 requests/s; 60 s | Not run | 12.5% |
+
+The last row cannot reach 5% without more slack. Three workers are full after 35 s, and the rise takes about 25 s to exceed the noise, so new workers come 50 s late.
+The office day took the same core-hours, 57% at 55 requests/s. A threshold of 3.7 errors doubled its starts, and took 60%.
+
 ## Other decisions
 
 | Decision | Alternative, not built | Reason |

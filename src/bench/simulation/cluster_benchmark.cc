@@ -166,6 +166,30 @@ BENCHMARK(SimulateAutoscaledDay)
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 
+// From the given rate to seven times that in two minutes, with ten seeds.
+void SimulateSevenfoldRamp(benchmark::State& state) {
+  spdlog::set_level(spdlog::level::off);
+  const double rate = state.range(0);
+  for (auto iteration : state) {
+    benchmark::DoNotOptimize(iteration);
+    for (int seed = 0; seed < 10; ++seed) {
+      FleetSimulator simulator(4 + 4 * rate, 2 + rate / 4,
+                               /*should_autoscale=*/true, seed,
+                               std::chrono::seconds(state.range(1)));
+      const double refused_fraction = RunSevenfoldRamp(simulator, rate);
+      state.counters["mean_refused"] += refused_fraction / 10;
+      state.counters["max_refused"] =
+          std::max<double>(state.counters["max_refused"], refused_fraction);
+      state.counters["final_workers"] += simulator.CountRunningWorkers() / 10.0;
+    }
+  }
+}
+BENCHMARK(SimulateSevenfoldRamp)
+    ->ArgNames({"rate", "start"})
+    ->ArgsProduct({{6, 60}, {20, 60}})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
 // Ten loads near the given one, each for 30 minutes after 10 of settling.
 void SimulateConstantLoads(benchmark::State& state) {
   spdlog::set_level(spdlog::level::off);

@@ -40,13 +40,15 @@ std::string GetMachineName(const std::string& address) {
 }  // namespace
 
 FleetSimulator::FleetSimulator(int worker_count, int running_count,
-                               bool should_autoscale, uint64_t seed)
+                               bool should_autoscale, uint64_t seed,
+                               Duration start_time)
     : placement_options_{.layout = {.layer_count = 24,
                                     .expert_count = 4,
                                     .block_size = 4,
                                     .expert_bytes = 6'400'000}},
       worker_options_{
-          .provider = std::bind_front(&FleetSimulator::StartOperation, this)},
+          .provider = std::bind_front(&FleetSimulator::StartOperation, this),
+          .start_time = start_time},
       random_(seed),
       gateway_heartbeat_(MakeFleetHeartbeat("gateway", wire::ROLE_GATEWAY)) {
   gateway_heartbeat_.mutable_gateway()->set_is_ledger_available(true);
@@ -249,6 +251,17 @@ FleetDay RunFleetDay(FleetSimulator& simulator, double peak_rate,
   return {run_hours(bench::kRampEndHour, bench::kHoursPerDay),
           1 - (after.refused_count - before.refused_count) /
                   (after.request_count - before.request_count)};
+}
+
+double RunSevenfoldRamp(FleetSimulator& simulator, double initial_rate) {
+  constexpr int kRampSeconds = 120;
+  simulator.Run(600, initial_rate);
+  const FleetTotals before = simulator.totals();
+  for (int second = 1; second <= kRampSeconds; ++second)
+    simulator.Run(1, initial_rate + 6 * initial_rate * second / kRampSeconds);
+  const FleetTotals& after = simulator.totals();
+  return (after.refused_count - before.refused_count) /
+         (after.request_count - before.request_count);
 }
 
 int FindStaticWorkerCount(double requests_per_second, uint64_t seed) {

@@ -31,7 +31,8 @@ class FleetSimulator {
   // The first `running_count` workers run at the start. Without
   // `should_autoscale`, that never changes.
   FleetSimulator(int worker_count, int running_count, bool should_autoscale,
-                 uint64_t seed);
+                 uint64_t seed,
+                 Duration start_time = WorkerOptions().start_time);
 
   void Run(int seconds, double requests_per_second);
 
@@ -83,6 +84,10 @@ struct FleetDay {
 // Runs the day of bench/office_load.h on a new simulator.
 FleetDay RunFleetDay(FleetSimulator& simulator, double peak_rate,
                      int seconds_per_hour);
+
+// Runs ten minutes at `initial_rate`, and a linear rise to seven times that in
+// two minutes. Returns the refused fraction of the latter's requests.
+double RunSevenfoldRamp(FleetSimulator& simulator, double initial_rate);
 
 // Returns the fewest workers that refuse at most 1% of the requests.
 int FindStaticWorkerCount(double requests_per_second, uint64_t seed);

@@ -25,20 +25,21 @@ TEST_F(WorkerAutoscalingTest, FleetFollowsTheOfficeDay) {
   EXPECT_EQ(totals.broken_stream_count, 0);
 }
 
+TEST_F(WorkerAutoscalingTest, FleetThatStartsIn20SecondsFollowsASevenfoldRamp) {
+  FleetSimulator simulator(150, 17, /*should_autoscale=*/true, /*seed=*/1,
+                           /*start_time=*/std::chrono::seconds(20));
+
+  EXPECT_LE(RunSevenfoldRamp(simulator, /*initial_rate=*/60), 0.05);
+  EXPECT_EQ(simulator.totals().broken_stream_count, 0);
+}
+
 TEST_F(WorkerAutoscalingTest, KnownIssueFleetFollowsASevenfoldRamp) {
-  constexpr int kRampSeconds = 120;
   FleetSimulator simulator(20, 2, /*should_autoscale=*/true, /*seed=*/1);
-  simulator.Run(600, 6);
-  const FleetTotals before = simulator.totals();
 
-  for (int second = 1; second <= kRampSeconds; ++second) {
-    simulator.Run(1, 6 + 36.0 * second / kRampSeconds);
-  }
+  const double refused_fraction =
+      RunSevenfoldRamp(simulator, /*initial_rate=*/6);
 
-  const FleetTotals& after = simulator.totals();
-  const double refused_fraction = (after.refused_count - before.refused_count) /
-                                  (after.request_count - before.request_count);
-  EXPECT_EQ(after.broken_stream_count, 0);
+  EXPECT_EQ(simulator.totals().broken_stream_count, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_fraction, 0.05),
                           "refused_fraction");
 }

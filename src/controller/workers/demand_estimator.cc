@@ -15,6 +15,9 @@ constexpr double kDispersionIndex = 3;
 // At a constant demand, the recent rate stays within this multiple of the mean
 // rate's error.
 constexpr double kSurgeErrorCount = 6;
+// The same for the difference between the recent rate and its own average, in
+// that difference's errors.
+constexpr double kRiseErrorCount = 4.5;
 // The fraction of its saturation throughput at which a cluster meets its
 // service levels.
 constexpr double kSustainableFraction = 0.85;
@@ -86,6 +89,16 @@ double DemandEstimator::GetSurgeRate() const {
                   recent_rate_.GetRate() - (1 + noise) * mean_rate_.GetRate());
 }
 
+double DemandEstimator::GetSignificantRise() const {
+  // A new controller's first means are noisier than `standard_error`.
+  if (mean_rate_.seconds < averaging_seconds_ / 2) return 0;
+  const double rise = recent_rate_.GetRate() - lagging_rate_.GetRate();
+  const double standard_error =
+      std::sqrt(kDispersionIndex * std::max(1.0, lagging_rate_.count) / 4) /
+      lagging_rate_.seconds;
+  return rise > kRiseErrorCount * standard_error ? rise : 0;
+}
+
 void DemandEstimator::AddSamples(const Membership& membership, double seconds) {
   const double mean_decay = std::exp(-seconds / averaging_seconds_);
   const double recent_decay = std::pow(mean_decay, 1 / kRecentTimeFraction);
@@ -121,6 +134,8 @@ void DemandEstimator::AddSamples(const Membership& membership, double seconds) {
   }
   mean_rate_.AddSample(request_count, seconds, mean_decay);
   recent_rate_.AddSample(request_count, seconds, recent_decay);
+  lagging_rate_.AddSample(recent_rate_.GetRate() * seconds, seconds,
+                          recent_decay);
 }
 
 // The prediction counts for less as the orchestrator approaches saturation,
@@ -190,9 +205,8 @@ DemandEstimate DemandEstimator::Update(const Membership& membership,
 
   estimate.load = worker_count / (kSustainableFraction * capacity_sum);
   // In a linear rise, each mean lags by its averaging time.
-  const double rate_increase = GetSurgeRate() *
-                               (recent_seconds + start_seconds_) /
-                               (averaging_seconds_ - recent_seconds);
+  const double rate_increase =
+      GetSignificantRise() * (recent_seconds + start_seconds_) / recent_seconds;
   estimate.forecast_load =
       estimate.load *
       (1 + rate_increase / std::max(estimate.requests_per_second, 1e-9));

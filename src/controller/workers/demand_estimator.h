@@ -69,6 +69,9 @@ class DemandEstimator {
   // Returns the requests/s by which the recent rate exceeds the mean rate and
   // its noise.
   double GetSurgeRate() const;
+  // Returns the requests/s by which the rate has risen in the averaging time of
+  // the recent rate, or 0 if that could be noise.
+  double GetSignificantRise() const;
   void AddSamples(const Membership& membership, double seconds);
 
   const double averaging_seconds_;
@@ -79,6 +82,7 @@ class DemandEstimator {
   double seconds_ = 0;
   RequestRate mean_rate_;
   RequestRate recent_rate_;
+  RequestRate lagging_rate_;  // The same average of `recent_rate_`.
 };
 
 }  // namespace moeserve
