@@ -74,8 +74,7 @@ bool OrchestratorPool::HasLongestPrefix(const OrchestratorLink& link,
 
 bool OrchestratorPool::CanTakeMoreLoad(const OrchestratorLink& link,
                                        TimePoint now) const {
-  return link.IsAvailable(now) && !IsLastResort(link, now) &&
-         !(has_fast_quorum_ && IsSlow(link.load().min_gap_fraction())) &&
+  return link.IsAvailable(now) && !IsLastResort(link, now) && !IsSlow(link) &&
          HasSpareCapacity(link.load().is_full(), link.load().full_fraction());
 }
 
@@ -261,17 +260,13 @@ OrchestratorLink* OrchestratorPool::TakeDetachedSession(
 // Without new requests there are no probes, so that experts can scale to zero.
 void OrchestratorPool::ProbeSlowLinks() {
   const TimePoint now = Clock::now();
-  const auto is_fast = [](const OrchestratorLink& link) {
-    return !IsSlow(link.load().min_gap_fraction());
-  };
   if (std::exchange(probed_prompt_count_, offered_prompt_count_) ==
-          offered_prompt_count_ ||
-      !HasLink(is_fast)) {
+      offered_prompt_count_) {
     return;
   }
   for (auto& [address, entry] : entries_) {
     OrchestratorLink& link = *entry.link;
-    if (!is_fast(link) && IsHealthy(link, now) && !IsForeign(link) &&
+    if (IsSlow(link) && IsHealthy(link, now) && !IsForeign(link) &&
         link.session_count() == 0 && link.load().session_count() == 0) {
       entry.probe.emplace(link);
     }
@@ -284,16 +279,14 @@ void OrchestratorPool::MaintainLinks() {
     return entry.link->session_count() == 0 && !entry.is_member &&
            !entry.link->is_connected();
   });
-  int available_count = 0;
-  int fast_count = 0;
+  std::vector<double> gap_fractions;
   for (auto& [address, entry] : entries_) {
     entry.link->ExpireDetachedSessions(Clock::now());
     entry.link->CheckResponsiveness(kMaintenanceInterval);
-    if (!entry.link->IsAvailable(Clock::now())) continue;
-    ++available_count;
-    fast_count += !IsSlow(entry.link->load().min_gap_fraction());
+    if (entry.link->IsAvailable(Clock::now()))
+      gap_fractions.push_back(entry.link->load().min_gap_fraction());
   }
-  has_fast_quorum_ = HasFastQuorum(fast_count, available_count);
+  max_gap_fraction_ = ComputeMaxGapFraction(std::move(gap_fractions));
   const bool has_healthy_link =
       HasLink([now = Clock::now()](const OrchestratorLink& link) {
         return IsHealthy(link, now);

@@ -111,6 +111,9 @@ class OrchestratorPool {
                                  LinkPredicate predicate) const;
   bool IsLastResort(const OrchestratorLink& link, TimePoint now) const;
   bool IsLeaving(const OrchestratorLink& link) const;
+  bool IsSlow(const OrchestratorLink& link) const {
+    return link.load().min_gap_fraction() > max_gap_fraction_;
+  }
   bool IsForeign(const OrchestratorLink& link) const;
   bool HasLongestPrefix(const OrchestratorLink& link,
                         const RoutingRequest& request, TimePoint now) const;
@@ -128,7 +131,7 @@ class OrchestratorPool {
   std::map<std::string, Entry> entries_;                 // By address.
   absl::flat_hash_set<std::string> draining_addresses_;  // As in the table.
   absl::flat_hash_set<std::string> foreign_addresses_;   // Of other groups.
-  bool has_fast_quorum_ = false;  // Among the available links.
+  double max_gap_fraction_ = ComputeMaxGapFraction({});  // Of available links.
   uint64_t offered_prompt_count_ = 0;
   uint64_t offered_token_count_ = 0;
   uint64_t probed_prompt_count_ = 0;  // Offered before the last probes.

@@ -50,29 +50,32 @@ constexpr double kMaxSpareFullFraction = 0.25;
 // reports. With a choice among all candidates, they would pick the same few.
 constexpr size_t kRecoveryChoiceCount = 4;
 
+// Above this `min_gap_fraction`, a pass has no time for a useful cohort.
+constexpr double kMaxGapFraction = 0.92;
+// Passes that differ by less of the gap limit are equal within their noise.
+constexpr double kMinGapFractionRange = 0.04;
 // An orchestrator is bound by latency if a pass leaves less than this fraction
-// of the gap limit, below kMaxGapFraction, for its rows.
+// of the gap limit, below that of a slow one, for its rows.
 constexpr double kSufficientGapFraction = 0.4;
 // Without any, its share is about one stream.
 constexpr double kMinCapacityFraction = 0.005;
 
-double GetUsableCapacity(const OrchestratorCandidate& candidate) {
-  return candidate.session_capacity *
-         std::clamp((kMaxGapFraction - candidate.min_gap_fraction) /
-                        kSufficientGapFraction,
-                    kMinCapacityFraction, 1.0);
-}
-
 // Aggregates over all candidates.
 struct ClusterLoad {
+  double GetUsableCapacity(const OrchestratorCandidate& candidate) const {
+    return candidate.session_capacity *
+           std::clamp((max_gap_fraction - candidate.min_gap_fraction) /
+                          kSufficientGapFraction,
+                      kMinCapacityFraction, 1.0);
+  }
+
   double GetShare(const OrchestratorCandidate& candidate) const {
     return has_capacities ? GetUsableCapacity(candidate) / session_capacity
                           : candidate.thread_count / thread_count;
   }
 
-  bool ShouldAvoidAsSlow(const OrchestratorCandidate& candidate) const {
-    return (has_fast_spare_capacity || has_fast_quorum) &&
-           IsSlow(candidate.min_gap_fraction);
+  bool IsSlow(const OrchestratorCandidate& candidate) const {
+    return candidate.min_gap_fraction > max_gap_fraction;
   }
 
   double session_count = 0;
@@ -80,27 +83,24 @@ struct ClusterLoad {
   double session_capacity = 0;
   double thread_count = 0;
   double sharing_weight = 0;
+  double max_gap_fraction = 0;
   bool has_spare_capacity = false;
-  bool has_fast_spare_capacity = false;
-  bool has_fast_quorum = false;
   bool has_capacities = true;
   double min_cross_entropy = std::numeric_limits<double>::max();
 };
 
 ClusterLoad SumLoads(std::span<const OrchestratorCandidate> candidates) {
   ClusterLoad load;
-  const int slow_count = std::ranges::count_if(
-      candidates, IsSlow, &OrchestratorCandidate::min_gap_fraction);
-  load.has_fast_quorum =
-      HasFastQuorum(candidates.size() - slow_count, candidates.size());
+  std::vector<double> gap_fractions(candidates.size());
+  std::ranges::transform(candidates, gap_fractions.begin(),
+                         &OrchestratorCandidate::min_gap_fraction);
+  load.max_gap_fraction = ComputeMaxGapFraction(std::move(gap_fractions));
   for (const OrchestratorCandidate& candidate : candidates) {
     load.session_count += candidate.session_count;
-    load.session_capacity += GetUsableCapacity(candidate);
-    if (HasSpareCapacity(candidate.is_full, candidate.full_fraction) &&
-        !(load.has_fast_quorum && IsSlow(candidate.min_gap_fraction))) {
-      load.has_spare_capacity = true;
-      load.has_fast_spare_capacity |= !IsSlow(candidate.min_gap_fraction);
-    }
+    load.session_capacity += load.GetUsableCapacity(candidate);
+    load.has_spare_capacity |=
+        HasSpareCapacity(candidate.is_full, candidate.full_fraction) &&
+        !load.IsSlow(candidate);
     load.session_count_slack += kSessionCountSlack;
     load.thread_count += candidate.thread_count;
     load.has_capacities &= candidate.session_capacity > 0;
@@ -185,7 +185,7 @@ size_t SelectForNewRequest(std::span<const OrchestratorCandidate> candidates,
   std::vector<std::tuple<bool, bool, double>> costs;
   costs.reserve(candidates.size());
   for (const OrchestratorCandidate& candidate : candidates) {
-    costs.emplace_back(cluster.ShouldAvoidAsSlow(candidate),
+    costs.emplace_back(cluster.IsSlow(candidate),
                        candidate.is_full && cluster.has_spare_capacity,
                        ComputeLoadSeconds(candidate, request, cluster) +
                            (request.is_redirected
@@ -202,8 +202,7 @@ size_t SelectForRecovery(std::span<const OrchestratorCandidate> candidates,
                          const RoutingRequest& request,
                          const ClusterLoad& cluster) {
   const auto get_tier = [&](const OrchestratorCandidate& candidate) {
-    return std::pair(candidate.lacks_memory,
-                     cluster.ShouldAvoidAsSlow(candidate));
+    return std::pair(candidate.lacks_memory, cluster.IsSlow(candidate));
   };
   const auto best_tier = get_tier(std::ranges::min(candidates, {}, get_tier));
   std::vector<std::pair<double, size_t>> choices;
@@ -233,6 +232,18 @@ uint64_t ComputePrefixKey(int64_t tenant_id, std::span<const TokenId> prompt) {
 
 bool HasSpareCapacity(bool is_full, double full_fraction) {
   return !is_full && full_fraction < kMaxSpareFullFraction;
+}
+
+// If the fastest fifth is itself slow, the bound grows twice as fast as its
+// passes, so that a cluster that cannot meet the limit uses most of its
+// machines.
+double ComputeMaxGapFraction(std::vector<double> min_gap_fractions) {
+  if (min_gap_fractions.empty()) return kMaxGapFraction;
+  const auto quintile =
+      min_gap_fractions.begin() + (min_gap_fractions.size() - 1) / 5;
+  std::ranges::nth_element(min_gap_fractions, quintile);
+  return std::max(kMaxGapFraction,
+                  2 * *quintile - kMaxGapFraction + kMinGapFractionRange);
 }
 
 size_t SelectOrchestrator(std::span<const OrchestratorCandidate> candidates,

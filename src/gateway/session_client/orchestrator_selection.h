@@ -51,18 +51,9 @@ uint64_t ComputePrefixKey(int64_t tenant_id, std::span<const TokenId> prompt);
 // Returns whether requests should leave a full orchestrator for this one.
 bool HasSpareCapacity(bool is_full, double full_fraction);
 
-// Above this `min_gap_fraction`, a pass has no time for a useful cohort.
-inline constexpr double kMaxGapFraction = 0.9;
-
-inline bool IsSlow(double min_gap_fraction) {
-  return min_gap_fraction > kMaxGapFraction;
-}
-
-// Returns whether the fast orchestrators are enough to do without the slow ones
-// in an overload too, where streams that miss would only take time from others.
-inline bool HasFastQuorum(int fast_count, int total_count) {
-  return 5 * fast_count >= total_count;
-}
+// Returns the `min_gap_fraction` above which an orchestrator is slow, given
+// those of all. At least a fifth of them are not.
+double ComputeMaxGapFraction(std::vector<double> min_gap_fractions);
 
 // Returns the index of the candidate for the session, by the costs that
 // docs/routing.md lists. `candidates` must not be empty.

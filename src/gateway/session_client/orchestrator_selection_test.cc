@@ -93,6 +93,30 @@ TEST(OrchestratorSelectionTest, SlowCandidateGetsNoSessionInAnOverload) {
   EXPECT_EQ(candidates[0].session_count + candidates[1].session_count, 100);
 }
 
+TEST(OrchestratorSelectionTest, FarCandidatesGetNoSessionIfAllOthersAreSlow) {
+  std::vector<OrchestratorCandidate> candidates(
+      6, {.session_capacity = 400, .min_gap_fraction = 0.95, .is_full = true});
+  candidates[0].min_gap_fraction = candidates[1].min_gap_fraction = 1.6;
+  candidates[0].is_full = candidates[1].is_full = false;
+
+  AddSessions(100, candidates);
+
+  EXPECT_EQ(candidates[0].session_count + candidates[1].session_count, 0);
+}
+
+TEST(OrchestratorSelectionTest, AllShareSessionsIfNoneCanMeetTheGapLimit) {
+  auto candidates = MakeCandidates();
+  for (double gap_fraction = 2; auto& candidate : candidates) {
+    candidate.session_capacity = 400;
+    candidate.min_gap_fraction = gap_fraction += 0.2;
+  }
+
+  AddSessions(300, candidates);
+
+  for (const auto& candidate : candidates)
+    EXPECT_NEAR(candidate.session_count, 100, 10);
+}
+
 TEST(OrchestratorSelectionTest, SessionShareBoundsExpertAffinity) {
   std::vector<OrchestratorCandidate> candidates(
       14, {.session_count = 100, .expert_cross_entropy = 5});

@@ -24,12 +24,14 @@ AdmissionPolicy::AdmissionPolicy(const CostModel& cost_model,
                                  const DecodePlanner& decode_planner,
                                  const FairQueue& fair_queue,
                                  RowLoad reserved_load,
-                                 double max_position_count, int context_length)
+                                 double max_position_count, int context_length,
+                                 bool is_last_resort)
     : cost_model_(cost_model),
       decode_planner_(decode_planner),
       reserved_load_(reserved_load),
       max_position_count_(max_position_count),
-      context_length_(context_length) {
+      context_length_(context_length),
+      is_last_resort_(is_last_resort) {
   verdict_ = reserved_load.position_count > max_position_count
                  ? Verdict::kKvMemoryFull
              : CanDecode(reserved_load) ? Verdict::kFeasible
@@ -78,10 +80,17 @@ AdmissionPolicy::Verdict AdmissionPolicy::CheckTenant(
 }
 
 bool AdmissionPolicy::CanDecode(RowLoad load) const {
+  if (load.empty()) return true;
+  const bool is_remote = !cost_model_.HasLocalExperts();
   // The new stream is assumed to have the mean length.
-  return load.empty() ||
-         IsSmallLoad(cost_model_, decode_planner_, load, context_length_) ||
-         decode_planner_.IsFeasible(load * (1 + 1 / load.row_count));
+  if (decode_planner_.IsFeasible(load * (1 + 1 / load.row_count),
+                                 is_remote && is_last_resort_))
+    return true;
+  // Near the gap limit, even a small load decides whether streams meet it.
+  return IsSmallLoad(cost_model_, decode_planner_, load, context_length_) &&
+         (!is_remote || is_last_resort_ ||
+          !decode_planner_.IsFeasible(load * (1 / load.row_count),
+                                      /*uses_headroom=*/true));
 }
 
 }  // namespace moeserve

@@ -22,11 +22,14 @@ class AdmissionPolicy {
   // In the order of severity.
   enum class Verdict { kFeasible, kDecodingFull, kKvMemoryFull };
 
-  // `reserved_load` is the sum over all accounts.
+  // `reserved_load` is the sum over all accounts. With `is_last_resort`, a
+  // refusal would be a certain miss that no later request makes up for, so
+  // streams between machines may use up their margins.
   AdmissionPolicy(const CostModel& cost_model,
                   const DecodePlanner& decode_planner,
                   const FairQueue& fair_queue, RowLoad reserved_load,
-                  double max_position_count, int context_length);
+                  double max_position_count, int context_length,
+                  bool is_last_resort = false);
 
   Verdict CheckTenant(const TenantAccount& account) const;
 
@@ -41,6 +44,7 @@ class AdmissionPolicy {
   const RowLoad reserved_load_;
   const double max_position_count_;
   const double context_length_;
+  const bool is_last_resort_;
   Verdict verdict_ = Verdict::kFeasible;
   std::vector<const TenantAccount*>
       large_accounts_;  // Those that can give way.

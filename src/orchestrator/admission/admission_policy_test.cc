@@ -34,5 +34,36 @@ TEST_F(SlowStreamAdmissionTest, RefusesIfItsExpertsTakeMuchOfThePeriod) {
             AdmissionPolicy::Verdict::kDecodingFull);
 }
 
+class RemoteAdmissionTest : public PlannerFixture {
+ protected:
+  // Returns the most streams that are admitted.
+  int CountAdmittedStreams(bool is_last_resort) const {
+    int count = 0;
+    while (AdmissionPolicy(cost_model_, decode_planner_, fair_queue_,
+                           RowLoad{1, 1000} * count, /*max_position_count=*/1e9,
+                           config_.context_length, is_last_resort)
+               .verdict() == AdmissionPolicy::Verdict::kFeasible) {
+      ++count;
+    }
+    return count;
+  }
+};
+
+TEST_F(RemoteAdmissionTest, OnlyALastResortUsesTheHeadroom) {
+  RecordRemotePasses(100, kTrainingLoad, /*round_trip_seconds=*/0.0015);
+
+  const int count = CountAdmittedStreams(/*is_last_resort=*/false);
+
+  EXPECT_LE(decode_planner_.PlanLoad(RowLoad{1, 1000} * count).pass_seconds,
+            0.048);
+  EXPECT_GT(CountAdmittedStreams(/*is_last_resort=*/true), count);
+}
+
+TEST_F(RemoteAdmissionTest, AdmitsASmallLoadIfNoStreamCanMeetTheLimit) {
+  RecordRemotePasses(100, kTrainingLoad, /*round_trip_seconds=*/0.002);
+
+  EXPECT_GT(CountAdmittedStreams(/*is_last_resort=*/false), 5);
+}
+
 }  // namespace
 }  // namespace moeserve

@@ -16,6 +16,12 @@ constexpr double kFitGain = 0.03;
 // Passes over which latencies are averaged. A stream's mean gap spans many
 // passes, but a first token depends on one.
 constexpr ByPriority<double> kAveragedPassCounts = {16, 1};
+// Passes over which a decode layer's waits are also averaged: about half of a
+// stream. A shared machine that is fast for two seconds may not stay so.
+constexpr double kSustainedPassCount = 96;
+// A layer that waited longer for a block load is no sample of those waits.
+// Shorter load times include the delay of a hedge.
+constexpr auto kMinBlockLoadTime = std::chrono::milliseconds(100);
 // Layers from which the current time of a pass is extrapolated.
 constexpr double kCurrentLayerCount = 6;
 // Seconds by which a layer's sample may exceed the mean. A longer stall is a
@@ -118,6 +124,19 @@ void CostModel::RecordLayer(Priority priority, const LayerSample& sample) {
   if (priority == Priority::kBackground) return;
   AddLatency(current_layer_seconds_, 1 / kCurrentLayerCount,
              sample.latency - call.load_time);
+  if (call.load_time < kMinBlockLoadTime) {
+    // The slow first samples after an idle period are soon outweighed.
+    const double sample_count =
+        std::clamp(phase.sample_count / 4.0, 1.0,
+                   kSustainedPassCount * layer_count_ * sample.cohort_count);
+    sustained_wait_seconds_ =
+        std::lerp(sustained_wait_seconds_,
+                  std::min(ToSeconds(sample.latency - call.compute_time -
+                                     sample.task_time / thread_count_),
+                           ToSeconds(kMinBlockLoadTime)) -
+                      GetNetworkSecondsPerRow() * row_count,
+                  1 / sample_count);
+  }
   // Once the mean has settled, this rises far more slowly than a load drains.
   min_network_seconds_ = std::min(
       phase.network_seconds,
@@ -171,6 +190,17 @@ double CostModel::GetBusySeconds(Priority priority, RowLoad cohort) const {
   return GetStepSeconds(phase, cohort) + local_call_fraction_ *
                                              host_thread_ratio_ *
                                              GetHostSeconds(phase, cohort);
+}
+
+double CostModel::GetQueueSeconds(Priority priority) const {
+  const Phase& phase = phases_[priority];
+  if (priority == Priority::kBackground || HasLocalExperts())
+    return layer_count_ * phase.queue_seconds;
+  return layer_count_ *
+         std::max(phase.queue_seconds,
+                  sustained_wait_seconds_ +
+                      GetNetworkSecondsPerRow() * phase.row_count -
+                      phase.network_seconds);
 }
 
 double CostModel::GetCallSeconds() const {

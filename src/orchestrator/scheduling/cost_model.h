@@ -66,9 +66,9 @@ class CostModel {
   double GetNetworkSeconds(Priority priority) const {
     return layer_count_ * phases_[priority].network_seconds;
   }
-  double GetQueueSeconds(Priority priority) const {
-    return layer_count_ * phases_[priority].queue_seconds;
-  }
+  // For decode with remote experts, the sum of both is at least its mean over a
+  // stream's time, with hedges and stalls.
+  double GetQueueSeconds(Priority priority) const;
 
   // Returns the network time of a decode pass that no lower load would shorten.
   double GetMinNetworkSeconds() const {
@@ -118,6 +118,8 @@ class CostModel {
   ByPriority<Phase> phases_;
   double min_network_seconds_ = 0;
   double current_layer_seconds_ = 0;
+  // Of a decode layer, without the network time of its rows.
+  double sustained_wait_seconds_ = 0;
   double host_thread_ratio_ = 1;
   double local_call_fraction_ = 0;
   Duration prefill_error_;

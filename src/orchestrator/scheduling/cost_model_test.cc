@@ -57,6 +57,20 @@ TEST_F(CostModelTest, BlockLoadsAndOneStallAreNotLoad) {
   EXPECT_NEAR(PredictPass(kTrainingLoad), pass_seconds, 0.002);
 }
 
+TEST_F(CostModelTest, FollowsLongerRoundTripsSoonerThanShorterOnes) {
+  RecordRemotePasses(400, kTrainingLoad, /*round_trip_seconds=*/0.003);
+  const double near_seconds = PredictPass(kTrainingLoad);
+  const double far_seconds = near_seconds + config_.layer_count * 0.002;
+
+  RecordRemotePasses(40, kTrainingLoad, 0.005);
+  EXPECT_NEAR(PredictPass(kTrainingLoad), far_seconds, 0.005);
+  RecordRemotePasses(400, kTrainingLoad, 0.005);
+  RecordRemotePasses(40, kTrainingLoad, 0.003);
+  EXPECT_GT(PredictPass(kTrainingLoad), (near_seconds + far_seconds) / 2);
+  RecordRemotePasses(400, kTrainingLoad, 0.003);
+  EXPECT_NEAR(PredictPass(kTrainingLoad), near_seconds, 0.002);
+}
+
 TEST_F(CostModelTest, PauseDuringSamplingIsNotLoad) {
   TrainModel();
   const double pass_seconds = PredictPass({1, 1000});

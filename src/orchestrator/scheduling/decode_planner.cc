@@ -33,6 +33,11 @@ constexpr int kCatchUpTokenCount = 8;
 constexpr double kToleratedDelayGapCount = 0.25;
 // The least fraction of the gap limit that `headroom` applies to.
 constexpr double kMinHeadroomBase = 0.6;
+// The part of that headroom that a burst may use.
+constexpr double kUsableHeadroomFraction = 0.6;
+// Round trips between shared machines often rise by more than this fraction
+// within a stream's time, so streams run ahead by as much if they can.
+constexpr double kNetworkDriftFraction = 0.3;
 // The time that prompts may take from large tenants, over that of all streams.
 constexpr double kPromptOverStreamTime = 2;
 // Two full contexts. A tenant with more prompt tokens waiting is overloading
@@ -60,6 +65,12 @@ double DecodePlanner::GetPeriodSeconds() const {
   return (1 - options_.headroom) * GetGapLimitSeconds();
 }
 
+double DecodePlanner::GetDriftSeconds() const {
+  return cost_model_.HasLocalExperts()
+             ? 0
+             : kNetworkDriftFraction * cost_model_.GetMinNetworkSeconds();
+}
+
 double DecodePlanner::GetMinShareSeconds() const {
   return kMinShareFraction * GetPeriodSeconds();
 }
@@ -80,7 +91,7 @@ bool DecodePlanner::IsAboveMinShare(const TenantAccount& account,
 
 void DecodePlanner::SetNextDeadline(Sequence& sequence, TimePoint now) const {
   const SequenceRequest& request = sequence.request;
-  const double period_seconds = GetPeriodSeconds();
+  const double period_seconds = GetPeriodSeconds() - GetDriftSeconds();
   if (sequence.decode_load.empty()) {
     sequence.gap_slack = {};
     // A new stream may wait for the next cohort, if half of its remaining
@@ -167,7 +178,7 @@ DecodePlan DecodePlanner::MakePlan(RowLoad load, double max_pass_seconds,
 
 const DecodePlan& DecodePlanner::UpdatePlan() {
   const double period_seconds =
-      std::max(GetPeriodSeconds(), GetMaxPassSeconds()) -
+      std::max(GetPeriodSeconds(), GetMaxPassSeconds()) - GetDriftSeconds() -
       ToSeconds(lateness_) / kCatchUpTokenCount;
   const RowLoad load = load_ * served_fraction_;
   const double merge_margin =
@@ -225,9 +236,10 @@ double DecodePlanner::GetMaxPassSeconds() const {
   return limit_seconds * (1 - options_.headroom * headroom_base);
 }
 
-bool DecodePlanner::IsFeasible(RowLoad load) const {
-  return MakePlan(load, GetMaxPassSeconds()).pass_seconds <=
-         GetMaxPassSeconds();
+bool DecodePlanner::IsFeasible(RowLoad load, bool uses_headroom) const {
+  return PlanLoad(load).pass_seconds <=
+         std::lerp(GetMaxPassSeconds(), GetGapLimitSeconds(),
+                   uses_headroom * kUsableHeadroomFraction);
 }
 
 int DecodePlanner::GetMaxCohortRowCount() const {

@@ -57,8 +57,9 @@ class DecodePlanner {
     return MakePlan(load, GetMaxPassSeconds());
   }
 
-  // Returns whether streams of that load would meet the gap limit.
-  bool IsFeasible(RowLoad load) const;
+  // Returns whether streams of that load would meet the gap limit. With
+  // `uses_headroom`, most of the margin for changes of speed is waived.
+  bool IsFeasible(RowLoad load, bool uses_headroom = false) const;
 
   // Returns the service time per period that no tenant's streams are cut below.
   double GetMinShareSeconds() const;
@@ -82,6 +83,8 @@ class DecodePlanner {
   double GetGapLimitSeconds() const;
   // Returns the planned time between a stream's tokens.
   double GetPeriodSeconds() const;
+  // Returns the slack that each token should build beyond the headroom.
+  double GetDriftSeconds() const;
   double GetMaxPassSeconds() const;  // Of a feasible load.
   DecodePlan MakePlan(RowLoad load, double max_pass_seconds,
                       double gain_factor = 1) const;

@@ -41,6 +41,15 @@ class PlannerFixture : public testing::Test {
     }
   }
 
+  // Records decode passes of `load` whose experts are on other machines.
+  void RecordRemotePasses(int pass_count, RowLoad load,
+                          double round_trip_seconds) {
+    LayerSample sample = MakeSample(load, round_trip_seconds);
+    sample.call.is_local = false;
+    for (int index = 0; index < pass_count * config_.layer_count; ++index)
+      cost_model_.RecordLayer(Priority::kUrgent, sample);
+  }
+
   std::shared_ptr<Sequence> MakeSequence(SequenceRequest request,
                                          int prompt_size) {
     request.generation = {.prompt = std::vector<TokenId>(prompt_size),

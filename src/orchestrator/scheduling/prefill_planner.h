@@ -40,6 +40,7 @@ class PrefillPlanner {
   void RecordRefusal();
   // Ends an overload if RecordRefusal() has not run since the previous call.
   void ExpireRefusals();
+  bool IsOverloaded() const;
 
   // Returns whether a late request would delay no other prompt.
   bool HasIdlePrefill(RowLoad in_flight_load) const;
@@ -106,7 +107,6 @@ class PrefillPlanner {
   using EntryList = std::vector<const Entry*>;
 
   void UpdateWindow();
-  bool IsOverloaded() const;
   // Returns for how long after its latest start time a prompt may still start.
   Duration GetGraceTime() const;
   bool IsNearlyIdle(RowLoad in_flight_load) const;

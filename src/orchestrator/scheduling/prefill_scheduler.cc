@@ -54,7 +54,8 @@ void PrefillScheduler::AddSequence(const std::shared_ptr<Sequence>& sequence,
 }
 
 bool PrefillScheduler::HasCapacity(Duration slack) const {
-  return MakeAdmissionPolicy().verdict() == Verdict::kFeasible &&
+  return MakeAdmissionPolicy(/*is_last_resort=*/false).verdict() ==
+             Verdict::kFeasible &&
          planner_.PredictWaitTime({}) <= std::max(Duration::zero(), slack);
 }
 
@@ -64,7 +65,7 @@ bool PrefillScheduler::TryRefuseBeforeFetch(
   if (!request.is_new() || request.group_id != 0 ||
       request.wait_time <
           context_.options.first_token_limit * kRetryWaitFraction ||
-      CanAdmit(MakeAdmissionPolicy(), *sequence)) {
+      CanAdmit(MakeAdmissionPolicy(!planner_.IsOverloaded()), *sequence)) {
     return false;
   }
   sequence->TransitionTo(Sequence::State::kQueued);
@@ -73,11 +74,15 @@ bool PrefillScheduler::TryRefuseBeforeFetch(
   return true;
 }
 
-AdmissionPolicy PrefillScheduler::MakeAdmissionPolicy() const {
-  return {
-      context_.cost_model,           decode_planner_,
-      context_.fair_queue,           memory_.load(),
-      memory_.GetMaxPositionCount(), context_.decoder.config().context_length};
+AdmissionPolicy PrefillScheduler::MakeAdmissionPolicy(
+    bool is_last_resort) const {
+  return {context_.cost_model,
+          decode_planner_,
+          context_.fair_queue,
+          memory_.load(),
+          memory_.GetMaxPositionCount(),
+          context_.decoder.config().context_length,
+          is_last_resort};
 }
 
 Verdict PrefillScheduler::CheckSequence(const AdmissionPolicy& policy,
@@ -161,7 +166,8 @@ SegmentList PrefillScheduler::FormCohort(RowLoad active_load, TimePoint now,
   };
   ClearMemoryWaits();
   while (has_room()) {
-    const AdmissionPolicy policy = MakeAdmissionPolicy();
+    const AdmissionPolicy policy =
+        MakeAdmissionPolicy(!planner_.IsOverloaded());
     const std::shared_ptr<Sequence> sequence = planner_.SelectSequence(
         [&](const Sequence& waiting) {
           if (CanAdmit(policy, waiting)) return true;
@@ -193,7 +199,7 @@ SegmentList PrefillScheduler::FormCohort(RowLoad active_load, TimePoint now,
 
 void PrefillScheduler::RefuseExpiredSequences(TimePoint now) {
   if (planner_.queued_seconds() == 0) return;
-  const AdmissionPolicy policy = MakeAdmissionPolicy();
+  const AdmissionPolicy policy = MakeAdmissionPolicy(!planner_.IsOverloaded());
   const auto can_admit = [&](const Sequence& waiting) {
     return CanAdmit(policy, waiting);
   };

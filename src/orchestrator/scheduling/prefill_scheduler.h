@@ -50,7 +50,7 @@ class PrefillScheduler {
   TimePoint GetPrefillClockTime(TimePoint now) const {
     return now - pipeline_.load_wait_time();
   }
-  AdmissionPolicy MakeAdmissionPolicy() const;
+  AdmissionPolicy MakeAdmissionPolicy(bool is_last_resort) const;
   AdmissionPolicy::Verdict CheckSequence(const AdmissionPolicy& policy,
                                          const Sequence& sequence) const;
   bool CanAdmit(const AdmissionPolicy& policy, const Sequence& sequence) const;
