@@ -160,6 +160,13 @@ void CostModel::RecordPrefillError(Duration error) {
       prefill_error_ + FromSeconds(step_count * ToSeconds(kErrorStep)));
 }
 
+void CostModel::DecayPrefillDelays() {
+  if (HasLocalExperts()) return;
+  phases_.background.queue_seconds /= 2;
+  prefill_error_ =
+      std::min(prefill_error_, (prefill_error_ + kInitialError) / 2);
+}
+
 void CostModel::ExpireSamples() {
   const Duration max_error =
       std::max(kMaxSteadyError, std::exchange(max_recent_error_, {}));

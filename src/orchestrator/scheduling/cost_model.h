@@ -37,6 +37,10 @@ class CostModel {
   // with samples, which refusals make rare.
   void ExpireSamples();
 
+  // Call it periodically while no prefill is in flight. Otherwise a prediction
+  // that refuses every prompt would get no sample to correct it.
+  void DecayPrefillDelays();
+
   // Call it while there are too few streams to lengthen the round trips.
   void RecordMinNetworkTime() {
     min_network_seconds_ = phases_.urgent.network_seconds;

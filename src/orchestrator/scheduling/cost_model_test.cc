@@ -71,6 +71,22 @@ TEST_F(CostModelTest, FollowsLongerRoundTripsSoonerThanShorterOnes) {
   EXPECT_NEAR(PredictPass(kTrainingLoad), near_seconds, 0.002);
 }
 
+TEST_F(CostModelTest, RemotePrefillDelaysDecayWithoutSamples) {
+  LayerSample sample = MakeSample(kTrainingLoad);
+  sample.call.is_local = false;
+  sample.latency += std::chrono::milliseconds(20);
+  for (int index = 0; index < 100; ++index) {
+    cost_model_.RecordLayer(Priority::kBackground, sample);
+    cost_model_.RecordPrefillError(std::chrono::milliseconds(500));
+  }
+  ASSERT_GT(cost_model_.GetQueueSeconds(Priority::kBackground), 0.4);
+
+  for (int index = 0; index < 4; ++index) cost_model_.DecayPrefillDelays();
+
+  EXPECT_LT(cost_model_.GetQueueSeconds(Priority::kBackground), 0.05);
+  EXPECT_LT(cost_model_.prefill_error(), std::chrono::milliseconds(150));
+}
+
 TEST_F(CostModelTest, PauseDuringSamplingIsNotLoad) {
   TrainModel();
   const double pass_seconds = PredictPass({1, 1000});

@@ -246,6 +246,8 @@ void Scheduler::RunMaintenance() {
                    context_.options.idle_timeout - 2 * kMaintenanceInterval);
   publisher_.ScheduleCheck();
   if (memory_.has_waiters()) ScheduleLaunch(now);
+  if (prefill_.pipeline().in_flight_load().empty())
+    context_.cost_model.DecayPrefillDelays();
   if (now < last_expiry_time_ + kExpiryInterval) return;
   last_expiry_time_ = now;
   context_.cost_model.ExpireSamples();
