@@ -17,6 +17,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Measuring goodput without flattering the server](design/benchmark-method.md)
 - [Scheduling between machines](design/between-machines.md)
 - [Time of `make test`](design/build-time.md)
+- [Scheduling on busy VMs](design/busy-vms.md)
 - [Passing nearer to saturation](design/bursts-and-overload.md)
 - [The cost of an expert call](design/call-cost.md)
 - [Cells](design/cells.md)

@@ -34,6 +34,17 @@ passed its fifteenth second after 11 minutes, and was abandoned.
 and 71.6% stayed 71.6% at 0.08. At 0.06 and 85 requests/s, 99.3% became 98.8%, within the noise. The longer memory only repays the laxer bounds.
 The capacity is set by round trips, and 99% of admitted requests are not good at this noise: an episode on one machine costs its short streams more than they can recover.
 
+## A prediction that refused everything
+
+In a simulated overload of 14 four-core workers, nearly all late first tokens came within a second of the same instant. One congested prefill pass had made every prompt look late
+on the nearest workers. They refused all, so they got no sample to correct that, until the samples expired after 10 s. The overload state expired with them, and they admitted a flood.
+Prefill's queue time and error now halve every 0.5 s while none is in flight. At 280 requests/s with outputs of 80 tokens, for seeds 1 to 3:
+
+| | Admitted and good | Goodput per core |
+|---|---|---|
+| Before | 98.7%, 99.9%, 94.3% | 80, 79, 71 |
+| After | 100%, 99.5%, 100% | 90, 94, 93 |
+
 ## What failed
 
 | Attempt | Result |

@@ -140,6 +140,20 @@ TEST_F(CellsTest, AdmittedRequestsAreGoodInAnOverloadWithLongRoundTrips) {
   }
 }
 
+TEST_F(CellsTest, LightLoadOnBusyVmsIsGoodUntilItIsCutOff) {
+  Scenario scenario =
+      MakeClusterScenario(Layout::kBothRoles, /*worker_count=*/7, /*rate=*/12);
+  scenario.window = {8, 16};
+  scenario.overrun_s = 2;
+  UseBusyVms(scenario, /*mean_steal_fraction=*/0.03);
+
+  const SimulationResult result = RunScenario(scenario);
+
+  EXPECT_GE(SumWorkload(result).GetGoodFraction(), bench::kMinGoodFraction);
+  EXPECT_GT(result.records.back().request.arrival_s, scenario.window.end_s);
+  EXPECT_TRUE(result.records.back().is_cut_off);
+}
+
 TEST_F(CellsTest, LossOfTheFastestHostMakesNoStreamMiss) {
   Scenario scenario = MakeScenario(/*worker_count=*/16, /*rate=*/40, {3, 16});
   scenario.cluster.layout = Layout::kSeparateRoles;
