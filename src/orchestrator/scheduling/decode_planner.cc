@@ -66,7 +66,7 @@ double DecodePlanner::GetPeriodSeconds() const {
 }
 
 double DecodePlanner::GetDriftSeconds() const {
-  return cost_model_.HasLocalExperts()
+  return cost_model_.HasLocalExperts() || is_overloaded_
              ? 0
              : kNetworkDriftFraction * cost_model_.GetMinNetworkSeconds();
 }

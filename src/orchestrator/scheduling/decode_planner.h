@@ -32,6 +32,9 @@ class DecodePlanner {
   // Call it when `sequence` stops.
   void RemoveSequence(Sequence& sequence);
 
+  // In an overload, prompts need the time that further slack would cost.
+  void set_is_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+
   // Chooses the cohort count for the present streams.
   const DecodePlan& UpdatePlan();
 
@@ -105,6 +108,7 @@ class DecodePlanner {
   double served_fraction_ = 1;  // The part of `load_` in one period.
   RowLimits row_limits_;        // Of the last cohort.
   DecodePlan plan_;
+  bool is_overloaded_ = false;
   // The latest SequenceRequest::tenant_stream_fraction of tenants with streams.
   absl::flat_hash_map<const TenantAccount*, double> stream_fractions_;
 };

@@ -20,7 +20,9 @@ int DecodeScheduler::CountActiveCohorts() const {
       .cohort_count;
 }
 
-TimePoint DecodeScheduler::LaunchCohorts(TimePoint now, bool is_paced) {
+TimePoint DecodeScheduler::LaunchCohorts(TimePoint now, bool is_paced,
+                                         bool is_overloaded) {
+  planner_.set_is_overloaded(is_overloaded);
   const CostModel& cost_model = context_.cost_model;
   const int cohort_count = planner_.UpdatePlan().cohort_count;
   while (!planner_.empty() && (CountActiveCohorts() < cohort_count ||

@@ -30,7 +30,7 @@ class DecodeScheduler {
   // Launches the cohorts that are due, and returns when the next one is, or
   // TimePoint::max(). With `is_paced`, each is due as late as its deadlines
   // allow.
-  TimePoint LaunchCohorts(TimePoint now, bool is_paced);
+  TimePoint LaunchCohorts(TimePoint now, bool is_paced, bool is_overloaded);
 
   const DecodePlanner& planner() const { return planner_; }
   const LayerPipeline& pipeline() const { return pipeline_; }

@@ -48,6 +48,10 @@ constexpr double kMinPrefillFraction = 0.25;
 // tenant stays ahead of a flood.
 constexpr double kWaitRankSeconds = 0.5;
 constexpr double kCacheRankSeconds = 0.2;
+// Between machines, a shorter cached prefix ranks like this part of its prompt.
+// A tenant's prefix is less of a long prompt, which would be refused more
+// often.
+constexpr double kMinRankedCacheFraction = 0.5;
 // The rate, per admission, and the size of a token bucket of refusals. Once it
 // is empty, the excess load is an overload rather than a burst.
 constexpr double kBurstRefusalFraction = 0.02;
@@ -360,12 +364,15 @@ double PrefillPlanner::GetFairRank(const Entry& entry, TimePoint now) const {
   const double wait_fraction =
       std::min(1.0, ToSeconds(now - sequence.arrival_time) /
                         ToSeconds(options_.first_token_limit));
+  double cached_count = sequence.cached_token_count;
+  if (cached_count > 0 && !cost_model_.HasLocalExperts())
+    cached_count = std::max(cached_count,
+                            kMinRankedCacheFraction * sequence.tokens.size());
   return fair_queue_.GetStartTag(*sequence.account,
                                  sequence.request.is_recovery) +
          entry.can_expire *
              (kWaitRankSeconds * wait_fraction -
-              kCacheRankSeconds * sequence.cached_token_count /
-                  sequence.tokens.size()) /
+              kCacheRankSeconds * cached_count / sequence.tokens.size()) /
              sequence.account->weight;
 }
 

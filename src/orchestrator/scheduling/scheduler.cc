@@ -189,8 +189,8 @@ void Scheduler::LaunchCohorts() {
   const TimePoint now = Clock::now();
   memory_.ServeWaiters(now);
   prefill_.UpdatePlan();
-  ScheduleLaunch(
-      decode_.LaunchCohorts(now, /*is_paced=*/prefill_.HasBacklog()));
+  ScheduleLaunch(decode_.LaunchCohorts(now, /*is_paced=*/prefill_.HasBacklog(),
+                                       prefill_.planner().IsOverloaded()));
   prefill_.LaunchCohorts(now);
 }
 
