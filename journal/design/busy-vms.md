@@ -45,6 +45,13 @@ Prefill's queue time and error now halve every 0.5 s while none is in flight. At
 | Before | 98.7%, 99.9%, 94.3% | 80, 79, 71 |
 | After | 100%, 99.5%, 100% | 90, 94, 93 |
 
+## Three workers at five times their capacity
+
+Slack costs prefill time, so none is built in an overload. For seeds 1 to 3, that changed the goodput per core from 105, 98 and 106 to 116, 105 and 105.
+The admitted prompts were then 87 to 94% as long as the offered ones. A shorter wait limit did not help. The cause was the rank for the cached fraction, since a tenant's prefix is less of a long prompt.
+Ranking all hits equally gave 92 to 97%, at a goodput of 100 to 105, and ranking by cached tokens 100 to 104%, at 93 to 100. A hit now counts as at least half of its prompt,
+which keeps the preference for next turns. With seed 1 that gives 92% and 107, so the test still passes narrowly.
+
 ## What failed
 
 | Attempt | Result |
