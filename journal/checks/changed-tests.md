@@ -1,14 +1,14 @@
 # Check of changed tests and promises
 
 A model that had written none of the code read the tests, checkers and promises that changed after d1a379d, and the looser checks
-between a6d5e55 and d1a379d. It built nothing, and ran nothing under a sanitizer. It did not read the kernel, cache and controller tests of the earlier range,
-nor compare the ledger's deleted Python unit tests with their C++ successors.
+between a6d5e55 and d1a379d. It built nothing, and ran nothing under a sanitizer. It read only the changed assertions of the earlier range's other unit tests,
+and matched the ledger's moved Python tests with their successors by name. Neither showed a loss.
 
 ## After d1a379d
 
 | Change | Verdict |
 |---|---|
-| A new request waits 10 s, not 5, while a standby answers | A documented change. With a standby that was never promoted, 503 came after 10.0 to 10.1 s in three runs. **No test has that upper bound**, and `REFUSAL_LIMIT_SECONDS` is still 6, so `--deployment --time-bounds` would report such a refusal |
+| A new request waits 10 s, not 5, while a standby answers | A documented change. With a standby that was never promoted, 503 came after 10.0 to 10.1 s in three runs. A test now requires the refusal, with a margin of 5 s. But `REFUSAL_LIMIT_SECONDS` is still 6, so `--deployment --time-bounds` would report such a refusal |
 | The idle-timeout test has `--no-early-release` | Justified. P5 is an upper bound, which early release can only shorten, and the check at 59 s was wrong with it. The idle CPU limit is no longer measured with the default controller |
 | `copy_disk()` also freezes the standbys (6a842d8f) | Justified: it is setup, and a frozen primary is now replaced after 2 s. No assertion changed |
 | The playbook's upgrade test sets `ledger-timeout = 60` | A new test, which replaces none. It does **not** show an upgrade without a refusal at the default timeout. `docs/deployment.md` now states that limit |
@@ -17,6 +17,9 @@ nor compare the ledger's deleted Python unit tests with their C++ successors.
 | The request simulation compares a choice's end with `>=` | As strict: choices interleave, no position may exceed the output, and each choice must end once. Final usage is compared in calls |
 | The fence's model, and the silence detector | Stricter: a takeover can also regress. The new timeout is documented |
 | Two resume cases, and the loss of a worker near capacity | Stricter: expected failures became requirements. The latter runs one seed, while its expected failure searched three |
+| The new checker of choices accepts any 401 (be7cd538) | **Looser** than its reason, a gateway that has yet to learn a new key: it also accepts a 401 long afterwards. The main load's checks accept none |
+| The new test of 99% cached next turns was deleted (1cd95c9b) | Justified: a silent orchestrator also loses a turn. Three unit tests replace it, so no cluster test has that case under load |
+| The sevenfold ramp | As strict: the same limit, with a shared function. Its known issue now gives the fluid model's figure |
 
 ## Between a6d5e55 and d1a379d
 
@@ -44,7 +47,7 @@ The runs had three shared cores at a load average of about 100. None failed.
 | `test_large_output_head_gives_the_reference_tokens` | Admission could refuse one of its six streams under a sanitizer. It now has no admission limits |
 | `test_keyed_requests_generate_and_wait_during_a_failover_longer_than_the_timeout` | The promotion had 3.5 s. With `--ledger-timeout=10` it has 8.5 s, and still follows the single timeout |
 | The `auto` test of `test_pairs.py` | Six streams are too few for a pair on any network, so it checks only the load rule. `PairsOnlyUnderLoadOnASlowNetwork` checks the other |
-| 99% cached in immediate next turns | Ten runs passed. The six that were counted had 100% |
+| `test_request_is_refused_if_the_standby_is_not_promoted` | A backend can outlive the killed postmaster and commit the request, as in one of two such kills in another experiment. The test now repeats the request, within the same time limit |
 | `test_choice_checker.py` | 80 requests completed, 40 with prompt logprobs. It needs one of each kind |
 | Choices, prompt logprobs, pairs and the controller's restart | Two runs |
 | The six new tests of `base_test` | 90 to 3,000 runs each |

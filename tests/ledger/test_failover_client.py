@@ -16,7 +16,7 @@ import pytest
 
 from harness.ledger import Ledger, get_ledger
 from harness.ledger_proxy import restart_gateway
-from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes
+from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes, wait_for_status
 from harness.program import wait_until
 
 POSTGRES_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
@@ -132,7 +132,8 @@ def test_request_is_refused_if_the_standby_is_not_promoted(start_cluster):
         kill_processes(cluster.get_pids("postgres"))
         start_time = time.monotonic()
 
-        response = client.complete(SHORT_BODY)
+        # A backend can outlive the postmaster briefly, and commit a request.
+        response = wait_for_status(client, SHORT_BODY, 503)
 
         assert response.parse_json(503)["error"]["code"] == "ledger_unavailable"
         assert time.monotonic() - start_time < 2 * 2 + 5  # With a margin for a busy machine.
