@@ -52,6 +52,16 @@ The admitted prompts were then 87 to 94% as long as the offered ones. A shorter 
 Ranking all hits equally gave 92 to 97%, at a goodput of 100 to 105, and ranking by cached tokens 100 to 104%, at 93 to 100. A hit now counts as at least half of its prompt,
 which keeps the preference for next turns. With seed 1 that gives 92% and 107, so the test still passes narrowly.
 
+## All changes together
+
+These include other changes to routing and to the size of prefill cohorts.
+
+| Steal time; requests/s | Good, before and after | Admitted and good |
+|---|---|---|
+| 0.14; 70 | 37.5%, 38.1% | 84%, 91% |
+| 0.08; 95 | 71.6%, 76.9% | 91%, 91% |
+| 0.06; 85 | 99.3%, 98.9% | The same; 99.9% of the first 20 s were good afterwards |
+
 ## What failed
 
 | Attempt | Result |
