@@ -44,6 +44,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Releasing blocks before their idle timeout](design/early-release.md)
 - [No password in clear text, and a required choice for backups](design/encryption.md)
 - [Monthly caps: reserve calls before they are delivered](design/escrow.md)
+- [Where expert affinity was lost](design/expert-affinity.md)
 - [How an expert host runs a batch](design/expert-batching.md)
 - [The expert kernel](design/expert-kernel.md)
 - [Tail latency and host failures in expert calls](design/expert-tail-latency.md)
@@ -55,6 +56,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Goodput per core on one machine](design/goodput-per-core.md)
 - [KV transfers between orchestrators](design/kv-transfers.md)
 - [One wait queue for KV memory](design/kv-wait-queue.md)
+- [`large` between machines](design/large-model.md)
 - [Routing expert calls by latency](design/latency-routing.md)
 - [Splitting a layer over hosts](design/layer-splitting.md)
 - [Failover of the ledger](design/ledger-failover.md)
