@@ -40,6 +40,10 @@ Prefill calls of 500 rows read 42 experts in every row of the table. A tenth of 
 
 A fifth seed had 97.7% with the last rule.
 
+**A higher bill.** I had assumed that a move is free, but a fetch can fail. With three real orchestrators that could not reach each other, 27 of 1,128 requests paid for a prefix that
+was cached. The gateway now checks the cached count at the admission, before it commits it. After a shortfall or a refusal it routes the request again, without moves. That also covers
+a 0.7.0 receiver, which fetches nothing. The same test then had 302 failed fetches and no miss in 1,448 requests. Each failure still delays its request's first token.
+
 ## Cohorts by similarity: not kept
 
 Near capacity, a fast orchestrator has three to five cohorts. In a prototype, a new stream waited up to one pass for the cohort in flight that would share most of its

@@ -68,6 +68,7 @@ RoutingRequest Generation::MakeRoutingRequest() const {
           .is_recovery = task_.is_recovery,
           .is_redirected =
               !tried_addresses_.empty() && pool_.HasCapacity(tried_addresses_),
+          .may_move_prefix = may_move_prefix_,
           .id_hash = std::hash<std::string>()(task_.request_id)};
 }
 
@@ -110,8 +111,13 @@ wire::StartSession Generation::MakeStartCommand() const {
 
 void Generation::StartSession() {
   is_admitted_ = false;
+  // A failed move is no attempt, so the request returns to its prefix.
+  if (std::exchange(moved_prefix_token_count_, 0) > 0) {
+    may_move_prefix_ = false;
+    if (!tried_addresses_.empty()) tried_addresses_.pop_back();
+  }
   const Duration remaining_time = GetRecoveryDeadline() - Clock::now();
-  const RoutingRequest routing_request = MakeRoutingRequest();
+  RoutingRequest routing_request = MakeRoutingRequest();
   link_ = SelectLink(routing_request);
   if (link_ == nullptr) {
     if (task_.is_recovery && remaining_time > Duration::zero()) {
@@ -124,14 +130,21 @@ void Generation::StartSession() {
             ? pool_.DescribeOutage()
             : "the service is overloaded: " + refusal_reason_);
   }
-  tried_addresses_.push_back(link_->address());
   wire::StartSession command = MakeStartCommand();
   if (!moved_session_address_.empty()) {
     command.set_prefix_source(moved_session_address_);
   } else if (const OrchestratorLink* source =
                  pool_.FindPrefixSource(routing_request, *link_)) {
     command.set_prefix_source(source->address());
+    if (!task_.is_recovery &&
+        std::exchange(routing_request.may_move_prefix, false) &&
+        SelectLink(routing_request) != link_) {
+      moved_prefix_token_count_ =
+          std::min(source->CountCachedTokens(routing_request),
+                   routing_request.token_count - 1);
+    }
   }
+  tried_addresses_.push_back(link_->address());
   command.set_has_alternative(tried_addresses_.size() < kMaxAttemptCount &&
                               pool_.HasCapacity(tried_addresses_));
   session_id_ = link_->StartSession(std::move(command), routing_request, *this);
@@ -220,6 +233,13 @@ void Generation::PublishPrefix(int billed_token_count) {
 }
 
 void Generation::HandleAdmission(int cached_token_count) {
+  // The fetch failed, and the tenant must not pay for the move.
+  if (moved_prefix_token_count_ > 0 &&
+      cached_token_count < moved_prefix_token_count_) {
+    CloseSession();
+    return StartSession();
+  }
+  moved_prefix_token_count_ = 0;
   is_admitted_ = true;
   admission_position_ = task_.known_tokens.size();
   moved_session_address_.clear();

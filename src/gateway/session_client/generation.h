@@ -139,7 +139,11 @@ class Generation : private SessionObserver {
   size_t admission_position_ = 0;  // Its count of known tokens.
   // The orchestrator that keeps the pages of the last admitted session.
   std::string moved_session_address_;
-  bool is_finished_ = false;  // By the last token, or by Stop().
+  // The tokens that the current session must fetch, if it left its cached
+  // prefix only because a fetch costs the tenant nothing. Otherwise zero.
+  int moved_prefix_token_count_ = 0;
+  bool may_move_prefix_ = true;  // False after a move has failed.
+  bool is_finished_ = false;     // By the last token, or by Stop().
   bool is_stopped_ = false;
   OrchestratorLink::CloseMode close_mode_{};
   int published_page_count_ = 0;

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <span>
 
 #include "base/status_testing.h"
 #include "gateway/session_client/fake_fleet_testing.h"
@@ -202,6 +203,73 @@ TEST_F(GenerationTest, PrefixSourceHasMorePagesThanTheTargetAndServesThem) {
     return fleet_.pool().FindPrefixSource(request, target) == &source;
   }));
   EXPECT_EQ(fleet_.pool().FindPrefixSource(request, source), nullptr);
+}
+
+// The prefix is on `first_`, whose prefill queue is worth a fetch but no miss.
+class PrefixMoveTest : public GenerationTest {
+ protected:
+  static constexpr int kPrefixTokenCount = 2 * kHashedPageTokenCount;
+
+  void SetUp() override {
+    const OrchestratorLink& holder = *fleet_.pool().SelectLink({});
+    second_ = fleet_.AddOrchestrator();
+    const auto page_hashes = ComputePageHashes(
+        /*tenant_id=*/0,
+        std::span(long_request_.prompt).first(kPrefixTokenCount));
+    first_->page_hashes.assign(page_hashes.begin(), page_hashes.end());
+    first_->cached_token_count = kPrefixTokenCount;
+    first_->sends_routing_reports = first_->serves_kv_pages = true;
+    first_->SetPrefillDelay(3);
+    ASSERT_TRUE(
+        RunUntil(event_loop_, [&] { return holder.load().serves_kv_pages(); }));
+  }
+
+  void RunMovedRequest() {
+    const Generation generation(fleet_.pool(), options_,
+                                {.request = &long_request_}, *this);
+    WaitForTokens(kMaxTokens);
+    ASSERT_EQ(second_->starts.size(), 1);
+    EXPECT_EQ(second_->starts[0].prefix_source(), first_->GetAddress());
+    EXPECT_THAT(admissions_, testing::ElementsAre(kPrefixTokenCount));
+  }
+
+  const GenerationRequest long_request_{
+      .prompt = std::vector<TokenId>(2 * kPrefixTokenCount, 1),
+      .max_tokens = kMaxTokens};
+  std::unique_ptr<FakeOrchestrator> second_;
+};
+
+TEST_F(PrefixMoveTest, StaysAfterACompleteFetch) {
+  second_->cached_token_count = kPrefixTokenCount;
+
+  RunMovedRequest();
+
+  EXPECT_THAT(first_->starts, testing::IsEmpty());
+}
+
+TEST_F(PrefixMoveTest, ReturnsToItsPrefixAfterAPartialFetch) {
+  second_->cached_token_count = kPrefixTokenCount / 2;
+
+  RunMovedRequest();
+
+  EXPECT_EQ(first_->starts.size(), 1);
+}
+
+TEST_F(PrefixMoveTest, ReturnsToItsPrefixAfterARefusal) {
+  second_->is_refusing = true;
+  const auto third = fleet_.AddOrchestrator();
+  third->SetPrefillDelay(1);
+  ASSERT_TRUE(RunUntil(event_loop_, [&] {
+    const std::array excluded = {first_->GetAddress(), second_->GetAddress()};
+    return fleet_.pool()
+               .SelectLink({}, excluded)
+               ->load()
+               .prefill_delay_seconds() > 0;
+  }));
+
+  RunMovedRequest();
+
+  EXPECT_THAT(third->starts, testing::IsEmpty());
 }
 
 TEST_F(GenerationTest, FailsOverInsteadOfAcceptingPositionGap) {

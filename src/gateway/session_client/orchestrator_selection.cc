@@ -168,8 +168,10 @@ double ComputeAffinitySeconds(const OrchestratorCandidate& candidate,
                (request.token_count - candidate.cached_token_count) /
                    (request.token_count - preferred.cached_token_count + 1.0));
   // In an overload, most fetches would precede a refusal.
-  if (preferred.can_send_pages && cluster.has_spare_capacity)
+  if (request.may_move_prefix && preferred.can_send_pages &&
+      cluster.has_spare_capacity) {
     return sharing_seconds + kPrefixFetchSeconds * cache_speedup;
+  }
   return std::max(sharing_seconds, ComputeSharingSeconds(preferred, cluster)) +
          kCacheMissSeconds * cache_speedup;
 }

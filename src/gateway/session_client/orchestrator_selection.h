@@ -22,6 +22,8 @@ struct RoutingRequest {
   bool is_recovery = false;
   // An orchestrator has refused it, and another has spare capacity.
   bool is_redirected = false;
+  // If false, another orchestrator's prefix counts as a cache miss.
+  bool may_move_prefix = true;
   uint64_t id_hash = 0;  // Of the request id.
 };
 
