@@ -67,6 +67,10 @@ absl::Status GatewayLink::HandleFrame(const Frame& frame) {
   if (frame.type != MessageType::kSessionCommands) return absl::OkStatus();
   wire::SessionCommands message;
   RETURN_IF_ERROR(ParseMessage(frame, message));
+  if (std::exchange(is_idle_, message.is_idle()) != message.is_idle()) {
+    connection_->SetSlowKeepalives(is_idle_);
+    if (!is_idle_) GetPendingEvents();
+  }
   for (const wire::SessionCommand& command : message.commands()) {
     if (command.has_start()) {
       StartSession(command.start());
@@ -112,8 +116,9 @@ void GatewayLink::FlushReports(TimePoint required_time) {
 
 void GatewayLink::SendReportIfDue(TimePoint now) {
   if (sessions_.empty() && !pending_events_.has_routing()) return;
-  const Duration delay = sessions_.empty() ? kReportDelayWithoutSessions
-                                           : kReportDelayWithSessions;
+  Duration delay = sessions_.empty() ? kReportDelayWithoutSessions
+                                     : kReportDelayWithSessions;
+  if (is_idle_) delay *= kSlowKeepaliveFactor;
   if (now >= last_send_time_ + delay) GetPendingEvents();
 }
 

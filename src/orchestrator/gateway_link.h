@@ -89,6 +89,7 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   TimePoint sent_report_time_;
   bool is_send_scheduled_ = false;
   bool is_draining_ = false;
+  bool is_idle_ = false;  // As in SessionCommands.
 };
 
 }  // namespace moeserve

@@ -69,6 +69,33 @@ TEST_F(GatewayLinkTest, RemovesDetachedSessionThatLacksMemoryToContinue) {
   EXPECT_EQ(kv_cache_.pool().used_page_count(), 0);
 }
 
+TEST_F(GatewayLinkTest, IdleLinkGetsFewerReportsUntilItsNextCommands) {
+  const auto connection = std::make_shared<FakeConnection>();
+  const auto link = std::make_shared<GatewayLink>(
+      GatewayLink::Dependencies{event_loop_, model_.config(), tokenizer_,
+                                scheduler_, detached_sessions_,
+                                [] { return wire::OrchestratorLoad(); }},
+      connection);
+  const TimePoint start_time = Clock::now();
+  const auto count_messages = [&](bool is_idle, int delay_ms) {
+    wire::SessionCommands commands;
+    commands.set_is_idle(is_idle);
+    EXPECT_OK(link->HandleFrame(
+        {MessageType::kSessionCommands, SerializeMessage(commands)}));
+    link->QueueReport({});
+    link->SendReportIfDue(start_time + std::chrono::milliseconds(delay_ms));
+    event_loop_.restart();
+    event_loop_.poll();
+    return connection->TakeFrames().size();
+  };
+
+  EXPECT_EQ(count_messages(/*is_idle=*/false, 0), 1);
+  EXPECT_EQ(count_messages(/*is_idle=*/true, 1000), 0);
+  EXPECT_TRUE(connection->has_slow_keepalives());
+  EXPECT_EQ(count_messages(/*is_idle=*/false, 0), 1);
+  EXPECT_FALSE(connection->has_slow_keepalives());
+}
+
 TEST_F(GatewayLinkTest, KeepsTheTokensOfADetachedSessionLongerThanItsMemory) {
   ASSERT_OK_AND_ASSIGN(std::unique_ptr<Session> session,
                        Session::Start(scheduler_, tokenizer_, "request",

@@ -80,6 +80,13 @@ void SimulatedConnection::Abandon() {
   Close(absl::CancelledError());
 }
 
+void SimulatedConnection::SetSlowKeepalives(bool is_slow) {
+  if (!is_open()) return;
+  silent_interval_count_ = 0;
+  StartLivenessTimer((is_slow ? kSlowKeepaliveFactor : 1) *
+                     options_.liveness_timeout);
+}
+
 void SimulatedConnection::SendParts(MessageType type,
                                     std::span<const SharedBuffer> parts,
                                     Priority priority) {

@@ -25,6 +25,7 @@ class SimulatedConnection final : public Connection {
 
   void Close(const absl::Status& reason) override;
   void Abandon() override;
+  void SetSlowKeepalives(bool is_slow) override;
 
   bool is_open() const override { return was_opened_ && !is_closed_; }
   bool was_opened() const override { return was_opened_; }

@@ -95,6 +95,7 @@ absl::Status FakeOrchestrator::HandleFrame(Connection& connection,
   if (is_ignoring_commands) return absl::OkStatus();
   wire::SessionCommands message;
   RETURN_IF_ERROR(ParseMessage(frame, message));
+  is_idle = message.is_idle();
   wire::SessionEvents events;
   for (const wire::SessionCommand& command : message.commands()) {
     if (command.has_publish()) {
@@ -146,6 +147,7 @@ void FakeOrchestrator::SendEvents(Connection& connection,
   events.mutable_load()->set_is_isolated(expert_deadline_seconds_ > 0);
   events.mutable_load()->set_expert_deadline_seconds(expert_deadline_seconds_);
   events.mutable_load()->set_thread_count(1);
+  events.mutable_load()->set_supports_idle_links(supports_idle_links);
   events.mutable_load()->set_serves_kv_pages(serves_kv_pages);
   events.mutable_load()->set_session_count(sessions_.size());
   events.mutable_load()->set_prefill_delay_seconds(prefill_delay_seconds_);

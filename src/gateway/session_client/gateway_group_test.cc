@@ -100,6 +100,15 @@ class GroupedPoolTest : public testing::Test {
     return link != nullptr && foreign_addresses_.contains(link->address());
   }
 
+  std::vector<std::string> ListOtherAddresses(
+      const FakeOrchestrator& orchestrator) {
+    std::vector<std::string> addresses;
+    for (const auto& [address, connection] : fleet_.pool().ListConnections()) {
+      if (address != orchestrator.GetAddress()) addresses.push_back(address);
+    }
+    return addresses;
+  }
+
   // Returns the selections of a foreign link, out of 100 different requests.
   int CountForeignSelections(bool is_recovery) {
     int count = 0;
@@ -140,6 +149,23 @@ TEST_F(GroupedPoolTest, NextTurnReachesItsCacheInAnotherGroup) {
   // The same pages are only a shared prefix of this prompt.
   request.token_count = 3000;
   EXPECT_FALSE(SelectsForeignLink(request));
+}
+
+TEST_F(GroupedPoolTest, OnlyUnusedLinksToOtherGroupsBecomeIdle) {
+  FakeOrchestrator& previous_release = *foreign_.front();
+  previous_release.supports_idle_links = false;
+  previous_release.SetPrefillDelay(0);
+  FakeOrchestrator& foreign = *foreign_.back();
+
+  ASSERT_TRUE(RunUntil(event_loop_, [&] { return foreign.is_idle; }));
+
+  EXPECT_FALSE(own_.front()->is_idle);
+  ASSERT_TRUE(RunUntil(event_loop_, [&] { return !previous_release.is_idle; }));
+  OrchestratorLink* link =
+      fleet_.pool().SelectLink({}, ListOtherAddresses(foreign));
+  ASSERT_NE(link, nullptr);
+  link->CloseSession(1);
+  EXPECT_TRUE(RunUntil(event_loop_, [&] { return !foreign.is_idle; }));
 }
 
 TEST_F(GroupedPoolTest, UsesOtherGroupsWhenItsOwnIsLostWithoutANewTable) {

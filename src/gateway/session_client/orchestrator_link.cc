@@ -18,6 +18,7 @@ namespace {
 constexpr int kMaxCommandsPerFrame = 128;
 constexpr size_t kMaxStartBytesPerFrame = size_t{4} << 20;
 constexpr Duration kFailedLinkPenalty = std::chrono::seconds(3);
+constexpr Duration kIdleDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -39,17 +40,20 @@ OrchestratorLink::OrchestratorLink(boost::asio::io_context& event_loop,
              HandleClose(reason);
            }}) {}
 
-bool OrchestratorLink::IsAvailable(TimePoint now) const {
+bool OrchestratorLink::HasRecentMessage(TimePoint now) const {
   const Connection* connection = client_.GetConnection();
-  return connection != nullptr && view_.has_load() && !is_draining() &&
-         now - connection->last_receive_time() <= max_silence_;
+  return connection != nullptr &&
+         now - connection->last_receive_time() <=
+             (is_idle_ ? kSlowKeepaliveFactor : 1) * max_silence_;
+}
+
+bool OrchestratorLink::IsAvailable(TimePoint now) const {
+  return HasRecentMessage(now) && view_.has_load() && !is_draining();
 }
 
 bool OrchestratorLink::CanSendPages(TimePoint now) const {
-  const Connection* connection = client_.GetConnection();
-  return connection != nullptr && load().serves_kv_pages() &&
-         silence_ < stall_timeout_ / 2 && !is_isolated() &&
-         now - connection->last_receive_time() <= max_silence_;
+  return HasRecentMessage(now) && load().serves_kv_pages() &&
+         silence_ < stall_timeout_ / 2 && !is_isolated();
 }
 
 OrchestratorCandidate OrchestratorLink::MakeCandidate(
@@ -180,7 +184,26 @@ void OrchestratorLink::CheckResponsiveness(Duration interval) {
   }
 }
 
+void OrchestratorLink::UpdateIdleState(bool is_foreign, Duration interval) {
+  const bool is_unused =
+      is_foreign && sessions_.empty() && load().supports_idle_links();
+  unused_time_ = is_unused ? unused_time_ + interval : Duration::zero();
+  SetIdle(unused_time_ >= kIdleDelay);
+}
+
+void OrchestratorLink::SetIdle(bool is_idle) {
+  Connection* connection = client_.GetConnection();
+  if (std::exchange(is_idle_, is_idle) == is_idle || connection == nullptr)
+    return;
+  connection->SetSlowKeepalives(is_idle);
+  wire::SessionCommands message;
+  message.set_is_idle(is_idle);
+  connection->Send(MessageType::kSessionCommands, message);
+}
+
 wire::SessionCommand& OrchestratorLink::AddCommand() {
+  unused_time_ = Duration::zero();
+  SetIdle(false);
   if (commands_.commands_size() == kMaxCommandsPerFrame ||
       start_byte_count_ >= kMaxStartBytesPerFrame) {
     FlushCommands();
@@ -259,6 +282,7 @@ void OrchestratorLink::HandleClose(const absl::Status& reason) {
   }
   if (!is_draining()) failure_time_ = Clock::now();
   view_ = {};
+  is_idle_ = false;
   detached_sessions_.clear();
   answered_session_id_ = next_session_id_ - 1;
   EvictSessions(sessions_.size());

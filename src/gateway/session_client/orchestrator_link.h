@@ -120,6 +120,10 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   // bytes per second. Call it every `interval`.
   void CheckResponsiveness(Duration interval);
 
+  // Makes the link idle, as in SessionCommands, once it has been in another
+  // group and without a session for a while. Call it every `interval`.
+  void UpdateIdleState(bool is_foreign, Duration interval);
+
  private:
   struct DetachedSession {
     TimePoint report_time;
@@ -129,6 +133,8 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   absl::Status HandleFrame(Connection& connection, const Frame& frame);
   void HandleClose(const absl::Status& reason);
   void SortByReplayLength(std::vector<uint64_t>& session_ids) const;
+  bool HasRecentMessage(TimePoint now) const;
+  void SetIdle(bool is_idle);
   SessionObserver* FindSession(uint64_t session_id) const;
   SessionObserver* RemoveSession(uint64_t session_id);
   wire::SessionCommand& AddCommand();
@@ -150,6 +156,8 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   Duration answer_delay_{};
   Duration silence_{};  // While there are sessions.
   bool is_stall_logged_ = false;
+  Duration unused_time_{};
+  bool is_idle_ = false;
   // Unlike an Abseil map, it iterates in the same order in every run.
   std::unordered_map<uint64_t, SessionObserver*> sessions_;
   wire::SessionCommands commands_;

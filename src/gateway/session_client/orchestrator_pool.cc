@@ -283,6 +283,7 @@ void OrchestratorPool::MaintainLinks() {
   for (auto& [address, entry] : entries_) {
     entry.link->ExpireDetachedSessions(Clock::now());
     entry.link->CheckResponsiveness(kMaintenanceInterval);
+    entry.link->UpdateIdleState(IsForeign(*entry.link), kMaintenanceInterval);
     if (entry.link->IsAvailable(Clock::now()))
       gap_fractions.push_back(entry.link->load().min_gap_fraction());
   }

@@ -66,12 +66,16 @@ bool OrchestratorView::LacksMemory(int position_count) const {
 
 // A cache that has a page also has the pages before it.
 int OrchestratorView::CountCachedTokens(const RoutingRequest& request) const {
-  const auto first_missing = std::ranges::partition_point(
-      request.page_hashes,
-      [this](PageHash hash) { return cached_pages_.contains(hash); });
+  const auto is_cached = [this](PageHash hash) {
+    return cached_pages_.contains(hash);
+  };
+  // Most orchestrators lack the first page, and each lookup is a cache miss.
+  if (request.page_hashes.empty() || !is_cached(request.page_hashes[0]))
+    return 0;
+  const auto first_missing =
+      std::ranges::partition_point(request.page_hashes, is_cached);
   const int token_count =
       kHashedPageTokenCount * (first_missing - request.page_hashes.begin());
-  if (token_count == 0) return 0;
   // The last prompt token is always computed.
   int length = std::min<int>(kHashedPageTokenCount,
                              std::ssize(request.prompt) - token_count);

@@ -78,6 +78,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Closes the connection without running any further handler.
   virtual void Abandon() = 0;
 
+  // Restarts the liveness timeout of an open connection, multiplied by
+  // kSlowKeepaliveFactor if `is_slow`. The peer must be told to do the same.
+  virtual void SetSlowKeepalives(bool is_slow) = 0;
+
   virtual bool is_open() const = 0;
   virtual bool was_opened() const = 0;
   // Whether the peer is on this machine, judged from the socket's addresses.

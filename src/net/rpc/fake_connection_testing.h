@@ -33,6 +33,10 @@ class FakeConnection : public Connection {
 
   void Close(const absl::Status& /*reason*/) override { is_open_ = false; }
   void Abandon() override { is_open_ = false; }
+  void SetSlowKeepalives(bool is_slow) override {
+    has_slow_keepalives_ = is_slow;
+  }
+  bool has_slow_keepalives() const { return has_slow_keepalives_; }
   bool is_open() const override { return is_open_; }
   bool was_opened() const override { return true; }
   bool is_local() const override { return is_local_; }
@@ -49,6 +53,7 @@ class FakeConnection : public Connection {
 
   const bool is_local_;
   bool is_open_ = true;
+  bool has_slow_keepalives_ = false;
   std::vector<Frame> frames_;
   size_t queued_byte_count_ = 0;
   std::string peer_address_;

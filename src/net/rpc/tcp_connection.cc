@@ -109,6 +109,13 @@ void TcpConnection::Abandon() {
   Close(absl::CancelledError());
 }
 
+void TcpConnection::SetSlowKeepalives(bool is_slow) {
+  if (!is_open()) return;
+  silent_interval_count_ = 0;
+  StartLivenessTimer((is_slow ? kSlowKeepaliveFactor : 1) *
+                     options_.liveness_timeout);
+}
+
 void TcpConnection::StartDatagramChannel() {
   DatagramChannel::Options options{
       .send_secret = codec_->ExportKey("EXPORTER-moeserve-client-datagrams"),
@@ -248,7 +255,7 @@ absl::Status TcpConnection::HandleAuthentication(const Frame& frame) {
   was_opened_ = true;
   if (options_.allows_slow_keepalives && !is_local_ &&
       peer_allows_slow_keepalives_)
-    StartLivenessTimer(kSlowKeepaliveFactor * options_.liveness_timeout);
+    SetSlowKeepalives(true);
   silent_interval_count_ = 0;
   codec_->AllowLargeFrames(datagram_socket_ ? sizeof(NumberedHeader) : 0);
   if (datagram_socket_) StartDatagramChannel();

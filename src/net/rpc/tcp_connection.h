@@ -27,6 +27,7 @@ class TcpConnection final : public Connection {
 
   void Close(const absl::Status& reason) override;
   void Abandon() override;
+  void SetSlowKeepalives(bool is_slow) override;
   bool is_open() const override { return state_ == State::kOpen; }
   bool was_opened() const override { return was_opened_; }
   bool is_local() const override { return is_local_; }
