@@ -24,10 +24,11 @@ POSTGRES_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 HISTORY_DAY_COUNT = 20
 MAX_ACCEPT_P99_MS = 150
 MAX_ACCEPT_MS = 500
+MAX_CAUGHT_UP_LAG_MB = 16
 MIN_FREE_BYTES = 2**30
 AMPLE_CAP = 10**15
 
-# As on a deployed ledger host, with the sizes that docs/ledger.md gives for this load.
+# As on a deployed ledger host, with its default sizes from 24 GiB of memory and 64 GiB of disk.
 SERVER_SETTINGS = """
 listen_addresses = '127.0.0.1'
 unix_socket_directories = '{directory}'
@@ -124,6 +125,20 @@ class SoakLedger:
                 "stream_moves_per_s": move_count, "stream_deletions_per_s": deletion_count,
                 "primary_cores": read_cpu_seconds(self.directory / "primary")}
 
+    def fetch_lag_megabytes(self, standby_name: str) -> float | None:
+        """Returns the WAL that a standby has not replayed, or None unless it streams."""
+        lag = self.run_sql("SELECT round((pg_current_wal_lsn() - replay_lsn) / 1e6) FROM "
+                           f"pg_stat_replication WHERE application_name = '{standby_name}' "
+                           "AND state IN ('catchup', 'streaming')")
+        return float(lag) if lag else None
+
+    def clone_primary(self, standby_name: str) -> Path:
+        directory = self.remote_directory / standby_name
+        run_program(POSTGRES_DIRECTORY / "pg_basebackup", "--checkpoint=fast", "-R",
+                    "--create-slot", f"--slot={standby_name}", "--pgdata", directory,
+                    "--dbname", f"{self.tls_url} application_name={standby_name}")
+        return directory
+
     def run_sql(self, statement: str) -> str:
         return run_program("psql", "-XAtq", self.url, "--command", statement)
 
@@ -134,7 +149,7 @@ class SoakLedger:
     @contextlib.contextmanager
     def run_server(self, data_directory: Path, options: str) -> Iterator[None]:
         command = [POSTGRES_DIRECTORY / "pg_ctl", "--pgdata", data_directory]
-        run_program(*command, "start", "--log", f"{data_directory}.log", "-o", options)
+        run_program(*command, "start", "--timeout=3600", "--log", f"{data_directory}.log", "-o", options)
         try:
             yield
         finally:
@@ -177,13 +192,9 @@ class SoakLedger:
 
     @contextlib.contextmanager
     def run_replicated(self) -> Iterator[None]:
-        standby_directory = self.remote_directory / "standby"
         with self.run_server(self.directory / "primary",
                              "-c archive_mode=on -c synchronous_standby_names=standby"):
-            run_program(POSTGRES_DIRECTORY / "pg_basebackup", "--checkpoint=fast", "-R",
-                        "--create-slot", "--slot=standby", "--pgdata", standby_directory,
-                        "--dbname", f"{self.tls_url} application_name=standby")
-            with self.run_server(standby_directory, f"-p {self.standby_port}"):
+            with self.run_server(self.clone_primary("standby"), f"-p {self.standby_port}"):
                 self.run_pgbackrest("stanza-create")
                 self.run_pgbackrest("check")
                 run_program("sync", "--file-system", self.directory)
@@ -197,6 +208,29 @@ def repeat_backups(ledger: SoakLedger, interval_seconds: float, stop_event: thre
         ledger.run_pgbackrest("--type=full", "backup")
         backup_count += 1
     return backup_count
+
+
+def measure_rejoin(ledger: SoakLedger, delay_seconds: float | None,
+                   stop_event: threading.Event) -> dict[str, float]:
+    """Clones the primary as a former primary does, and removes the clone once it has caught up.
+    The result lacks "catch_up_s" if the load ends first."""
+    if stop_event.wait(delay_seconds):
+        return {}
+    start_time = time.monotonic()
+    directory = ledger.clone_primary("clone")
+    clone_time = time.monotonic()
+    result = {"clone_s": round(clone_time - start_time, 1),
+              "clone_mb": float(run_program("du", "-sm", directory / "base").split()[0]),
+              "clone_wal_mb": float(run_program("du", "-sm", directory / "pg_wal").split()[0])}
+    with ledger.run_server(directory, f"-p {find_free_port()}"):
+        while not stop_event.wait(0.5):
+            lag = ledger.fetch_lag_megabytes("clone")
+            if lag is not None and lag < MAX_CAUGHT_UP_LAG_MB:
+                result["catch_up_s"] = round(time.monotonic() - clone_time, 1)
+                break
+    ledger.run_sql("SELECT pg_drop_replication_slot('clone')")
+    shutil.rmtree(directory)
+    return result
 
 
 def expire_history(ledger: SoakLedger, interval_seconds: float,
@@ -224,6 +258,7 @@ def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any
         backups = executor.submit(repeat_backups, ledger, arguments.backup_interval, stop_event)
         expiry = executor.submit(expire_history, ledger,
                                  arguments.rows / HISTORY_DAY_COUNT / arguments.rate, stop_event)
+        rejoin = executor.submit(measure_rejoin, ledger, arguments.rejoin_time, stop_event)
         try:
             assert load.stdout
             load.stdout.readline()
@@ -236,6 +271,8 @@ def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any
                          for name, value in counters.items()}
                 free_bytes = shutil.disk_usage(ledger.directory).free
                 print(json.dumps(sample | rates | {
+                    "replay_lag_mb": ledger.fetch_lag_megabytes("standby"),
+                    "free_gb": round(free_bytes / 1e9, 1),
                     "table_mb": json.loads(ledger.run_sql(SIZE_QUERY) or "{}")}), flush=True)
                 if free_bytes < MIN_FREE_BYTES:
                     sys.exit(f"error: {ledger.directory} has only {free_bytes} bytes free")
@@ -245,7 +282,7 @@ def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any
             load.terminate()
             ledger.run_sql("CHECKPOINT")  # The last backup may be waiting for a spread one.
     expiry.result()
-    return totals | rates | {"backup_count": backups.result()}
+    return totals | rates | rejoin.result() | {"backup_count": backups.result()}
 
 
 def main() -> None:
@@ -265,6 +302,8 @@ def main() -> None:
                         help="of the largest tenant, which has 12%% of the requests")
     parser.add_argument("--backup-interval", type=int, default=240,
                         help="seconds between full backups, each of which expires the older WAL")
+    parser.add_argument("--rejoin-time", type=int,
+                        help="seconds after which another standby clones the primary")
     parser.add_argument("--sql", action="append", default=[], help="a statement to run first")
     parser.add_argument("--set", action="append", default=[], help="a line of postgresql.conf")
     parser.add_argument("--remote-dir", help="for the standby and the backup repository, which "
