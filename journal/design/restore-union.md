@@ -47,6 +47,12 @@ So nothing needs seeding, 0.7.0 gateways write the same facts, and the SQL runs 
 
 The second replay stays, since the later facts are only in the WAL.
 
+## An accepted loss
+
+`accept-data-loss` wrote no row in `restores`, so no bill was retained after it. The command cannot insert one in time: gateways reach the new primary
+as early as it does, and it may be interrupted. The hook cannot either, since it runs on a standby. So the hook sets a server parameter, which precedes
+every transaction of the new timeline. The trigger honors it, and the next maintenance turns it into the row.
+
 ## Wrong guesses
 
 - I first added to each copy's usage what the union had raised its requests by. That overbills: once an older dump has brought back a
@@ -72,10 +78,9 @@ The second replay stays, since the later facts are only in the WAL.
 ## What remains
 
 - No restore lowers a bill, so none undoes a wrongly raised one.
-- After several losses, or an accepted loss, which writes no row in `restores`, a bucket whose records are past retention gets the
+- After several losses, a bucket whose records are past retention gets the
   larger sum. That omits calls if each copy has some that the other lacks. `test_restore_sequences.py` requires exact bills in five
   of its six cases, and only the bounds in that one.
-- A period that became final before an accepted loss, and again after it with fewer calls, returns to the backup's figures.
 - A backup's request whose accept the ledger has undone comes back as `failed`, with no calls.
 
 ## Cost on `peak`

@@ -38,6 +38,16 @@ void ResetStandbys(const MemberConfig& config) {
   }
 }
 
+// See storage/ledger/functions/restores.sql.
+absl::Status SetAcceptedLossTime(SqlSession& session) {
+  const std::string statement =
+      absl::StrCat("SET moeserve.accepted_loss_time = ", GetUnixTime());
+  // ALTER SYSTEM accepts only a parameter that the session knows.
+  RETURN_IF_ERROR(session.Execute(statement));
+  RETURN_IF_ERROR(session.Execute("ALTER SYSTEM " + statement));
+  return session.Execute("SELECT pg_reload_conf()");
+}
+
 NameSet ListContainedMembers(const Report& candidate, const Reports& reports) {
   NameSet names;
   for (const Report& report : reports) {
@@ -105,6 +115,7 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
                    decision.reason);
     }
     if (decision.may_lose_data) {
+      RETURN_IF_ERROR(SetAcceptedLossTime(session));
       RETURN_IF_ERROR(
           StartEpoch(config, ListContainedMembers(local.report, reports)));
     }

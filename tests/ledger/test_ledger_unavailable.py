@@ -38,8 +38,11 @@ def test_an_old_standby_leads_without_the_primary_only_if_the_loss_is_accepted(s
     assert result.returncode == 0, result.stderr
     kept_streams += complete_requests(cluster)
     primary.start()
-    assert wait_for_replication(cluster)[0].name != primary.name
+    successor = wait_for_replication(cluster)[0]
+    assert successor.name != primary.name
     check_ledger(cluster.make_client(), kept_streams)
+    wait_until(lambda: successor.run_sql("SELECT count(*) FROM restores") == "1", "the record")
+    assert kept_streams[-1].request_id in successor.run_sql("SELECT id FROM retained_bills")
 
 
 def has_superseded_copy(member, text):

@@ -114,6 +114,26 @@ def test_requests_keep_the_bills_of_different_branches(
         assert fetch_usage(ledger, END_TIME) == final_usage
 
 
+def test_a_backup_from_before_an_accepted_loss_is_exact_past_retention(
+        ledger, create_ledger, restore, tmp_path):
+    bill_request(ledger, "both", CREATED_TIME, 1)
+    ledger.run_command("backup", tmp_path / "older")
+    bill_request(ledger, "lost", CREATED_TIME, 6)
+    ledger.run_command("backup", tmp_path / "newer")
+    survivor = load_dump(create_ledger("survivor"), tmp_path / "older")
+    set_loss_time = f"SET moeserve.accepted_loss_time = {END_TIME};"
+    run_query(survivor, set_loss_time + format_accept("new", CREATED_TIME)
+              + format_progress("new", 7))
+    run_query(survivor, set_loss_time + "SELECT record_accepted_loss()")
+    finalize_periods(survivor, END_TIME)
+    expire_records(survivor)
+
+    survivor = restore(survivor, tmp_path / "newer")
+
+    assert fetch_usage(survivor) == sum_bills(1, 6, 7)
+    assert fetch_usage(survivor, END_TIME) == sum_bills(1, 7)
+
+
 def test_a_period_that_became_final_after_a_loss_stays(ledger, restore, tmp_path):
     ledger.run_command("backup", tmp_path / "older")
     bill_request(ledger, "lost", CREATED_TIME, 9)

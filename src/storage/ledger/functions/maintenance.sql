@@ -97,6 +97,7 @@ BEGIN
     RETURN false;
   END IF;
   PERFORM observe_clock(row_limit);
+  PERFORM record_accepted_loss();
   row_count := greatest(expire_leases(lease_duration, row_limit),
                         purge_deleted_tenants(row_limit));
   PERFORM roll_up_usage();
