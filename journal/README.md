@@ -63,6 +63,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Lost and paused machines](design/lost-and-paused-machines.md)
 - [The ledger member in C++](design/ledger-member.md)
 - [Ledger writes: ownership and unknown outcomes](design/ledger-protocol.md)
+- [Messages without tokens](design/messages-without-tokens.md)
 - [Ledger throughput and growth](design/ledger-throughput.md)
 - [Small fixes by root cause: SQL files, the heap, admin bodies and replies as history](design/local-fixes.md)
 - [30,000 streams on one machine](design/many-streams.md)

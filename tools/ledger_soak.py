@@ -149,7 +149,8 @@ class SoakLedger:
     @contextlib.contextmanager
     def run_server(self, data_directory: Path, options: str) -> Iterator[None]:
         command = [POSTGRES_DIRECTORY / "pg_ctl", "--pgdata", data_directory]
-        run_program(*command, "start", "--timeout=3600", "--log", f"{data_directory}.log", "-o", options)
+        run_program(*command, "start", "--timeout=3600", "--log", f"{data_directory}.log",
+                    "-o", options)
         try:
             yield
         finally:

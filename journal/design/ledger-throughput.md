@@ -145,3 +145,15 @@ WAL must shrink: two standbys take 1.1 Gbit/s.
 backup repository. So a clone still copies the whole archive.
 
 **A gateway** used 71 µs per token at 2,000 tokens/s on busy cores. The kernel had 56% of that, `sendto` 29% and the spool's writes 3.5%; no function of ours had over 1.1%.
+
+## Default sizes, and the rejoin of a former primary
+
+Deployments had 1 GB of buffers and 4 GB of WAL, and the soak needed four times that. A fixed 16 GB would fill half of a small disk, so the first member derives both from its host.
+
+The estimate that a former primary never rejoins a large ledger had two parts: a slow replay, and 8 GB of retained WAL. `--rejoin-time` measures the first. At 1,400 requests/s
+and 30,000 streams, with all servers and the load on eight cores, a clone of 2.3 GB took 9.3 s, and it caught up with 240 MB of WAL in 2.9 s. That is about 100 MB/s,
+five times the rate of the load. Accepts had a p99 of 75 ms and a maximum of 262 ms in that run, and at most 145 ms during the clone.
+
+So a clone catches up, if the primary retains the WAL that arrives during its replay. For 3.2 TB at 1 Gbit/s, I estimate 7 hours of copying, 530 GB of WAL, and 110 GB
+more while that is replayed. The retained WAL is now an eighth of the disk, or 800 GB for that ledger. Moving old partitions to the backup repository would still shorten those
+7 hours on one standby, but is no longer needed for the rejoin. A clone whose pages exceed the memory may replay more slowly; that was not measured.

@@ -153,14 +153,16 @@ TEST_F(GroupedPoolTest, NextTurnReachesItsCacheInAnotherGroup) {
 
 TEST_F(GroupedPoolTest, OnlyUnusedLinksToOtherGroupsBecomeIdle) {
   FakeOrchestrator& previous_release = *foreign_.front();
-  previous_release.supports_idle_links = false;
-  previous_release.SetPrefillDelay(0);
   FakeOrchestrator& foreign = *foreign_.back();
+  for (FakeOrchestrator* orchestrator : {own_.front().get(), &foreign}) {
+    orchestrator->serves_kv_pages = true;
+    orchestrator->SetPrefillDelay(0);
+  }
 
   ASSERT_TRUE(RunUntil(event_loop_, [&] { return foreign.is_idle; }));
 
   EXPECT_FALSE(own_.front()->is_idle);
-  ASSERT_TRUE(RunUntil(event_loop_, [&] { return !previous_release.is_idle; }));
+  EXPECT_FALSE(previous_release.is_idle);
   OrchestratorLink* link =
       fleet_.pool().SelectLink({}, ListOtherAddresses(foreign));
   ASSERT_NE(link, nullptr);

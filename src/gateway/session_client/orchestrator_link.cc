@@ -186,7 +186,7 @@ void OrchestratorLink::CheckResponsiveness(Duration interval) {
 
 void OrchestratorLink::UpdateIdleState(bool is_foreign, Duration interval) {
   const bool is_unused =
-      is_foreign && sessions_.empty() && load().supports_idle_links();
+      is_foreign && sessions_.empty() && load().serves_kv_pages();
   unused_time_ = is_unused ? unused_time_ + interval : Duration::zero();
   SetIdle(unused_time_ >= kIdleDelay);
 }
