@@ -157,3 +157,6 @@ five times the rate of the load. Accepts had a p99 of 75 ms and a maximum of 262
 So a clone catches up, if the primary retains the WAL that arrives during its replay. For 3.2 TB at 1 Gbit/s, I estimate 7 hours of copying, 530 GB of WAL, and 110 GB
 more while that is replayed. The retained WAL is now an eighth of the disk, or 800 GB for that ledger. Moving old partitions to the backup repository would still shorten those
 7 hours on one standby, but is no longer needed for the rejoin. A clone whose pages exceed the memory may replay more slowly; that was not measured.
+
+A run of 12 minutes at 300 requests/s, with a resume window of 30 s, checked the growth. `payloads` and `streams` were level after 3 minutes, and `requests` after 6, when archiving began.
+Only the archive and the usage by second kept growing, as their retention requires. The standby had no replay lag in any sample of either run.

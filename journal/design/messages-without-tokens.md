@@ -22,6 +22,9 @@ in seconds 6 to 10 of a cold start; one at 1,400 requests/s did not finish in 27
 The simulation has no quotas, spool or clients. By their intervals, each of 32 gateways sends 205 keepalives and 62 quota messages a second to its peers, or 8,500 in all.
 The spool is replicated only while commits stall. At the peak, 280,000 tokens a second go to clients, so these messages fell from about 18% of the gateways' to about 8%.
 
+With 42 real orchestrators and 8 gateways on one machine, half of the 336 links fell from 3.3 to 0.7 segments a second in each direction, and none reconnected. In a simulation
+of 48 machines in two groups, with `multi-turn` and a lost worker, all 502 requests were good and all reusable tokens were cached.
+
 While the placement converged, the controller sent 10 MB/s of tables.
 
 ## Options
