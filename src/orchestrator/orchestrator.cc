@@ -84,7 +84,8 @@ Orchestrator::Orchestrator(NodeRuntime& runtime,
                  std::make_unique<KvPeerClient>(
                      runtime.event_loop(), runtime.connection_options(),
                      std::min(first_token_limit_ / 2, KvFetcher::kTimeout))),
-      pair_({runtime, decoder, kv_cache_, executor, scheduler_.cost_model()},
+      pair_({runtime, decoder, kv_cache_, scheduler_.memory(), executor,
+             scheduler_.cost_model()},
             options.pair_mode, gap_limit_),
       link_dependencies_{
           runtime.event_loop(),

@@ -4,13 +4,14 @@ import concurrent.futures
 import itertools
 import random
 import re
+import select
 import signal
 import threading
 
 import pytest
 
 from harness.load import NO_ADMISSION_LIMITS, freeze_processes, kill_processes
-from harness.program import wait_until
+from harness.program import TIMEOUT_SECONDS, wait_until
 
 STREAM_COUNT = 6
 
@@ -99,7 +100,30 @@ def test_streams_continue_without_the_partner_and_use_it_again(start_pair, role)
         wait_for_growth(cluster, 0, "pair_offloads_total", 100)
 
 
-def test_a_fast_network_uses_no_partner(start_pair):
+def test_mirror_yields_its_memory_to_a_long_prompt(start_cluster):
+    """The stream and its mirror take 40 to 52% of each worker's memory, and a prompt 70%."""
+    cluster = start_cluster(
+        workers=2, orchestrators=[], expert_hosts=[],
+        orchestrator_flag=["--pairing=always", "--kv-memory=8MiB", *NO_ADMISSION_LIMITS],
+        expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.004"])
+    client = cluster.make_client()
+    stream = client.open_stream({"prompt": [5] * 2000, "max_tokens": 600, "ignore_eos": True})
+    wait_until(lambda: any(fetch_metric(cluster, index, "pair_offloads_total") > 24
+                           for index in range(2)), "offloads")
+
+    # The gateway spreads them over both workers. Those at the stream's owner must wait.
+    connections = [client.send_request("POST", "/v1/completions",
+                                       {"prompt": [token] * 3500, "max_tokens": 1})
+                   for token in range(6, 10)]
+    sockets, _, _ = select.select([entry.sock for entry in connections], [], [], TIMEOUT_SECONDS)
+
+    assert {entry.getresponse().status for entry in connections if entry.sock in sockets} == {200}
+    assert client.post_json(f"/v1/requests/{stream.request_id}/cancel")["status"] == "cancelled"
+    for connection in [stream, *connections]:
+        connection.close()
+
+
+def test_a_light_load_uses_no_partner_by_default(start_pair):
     cluster = start_pair("auto")
 
     with Load(cluster):

@@ -5,7 +5,7 @@
 #include "model/decoder.h"
 #include "net/node/metrics.h"
 #include "net/node/node_runtime.h"
-#include "orchestrator/kv/kv_cache.h"
+#include "orchestrator/kv/kv_memory_manager.h"
 #include "orchestrator/scheduling/cost_model.h"
 
 namespace moeserve {
@@ -19,6 +19,7 @@ struct PairContext {
   NodeRuntime& runtime;
   const Decoder& decoder;
   KvCache& kv_cache;
+  const KvMemoryManager& kv_memory;
   Executor& executor;
   const CostModel& cost_model;
   int block_size = 1;  // Of the table.

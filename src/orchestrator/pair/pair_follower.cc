@@ -18,6 +18,13 @@ namespace {
 // of the KV memory is reserved, and start only below half of it.
 constexpr double kMaxMirrorReservedFraction = 0.6;
 
+// One long prompt can need more than the memory above `max_reserved_fraction`.
+bool IsKvMemoryScarce(const PairContext& context,
+                      double max_reserved_fraction) {
+  return context.kv_memory.has_waiters() ||
+         context.kv_cache.GetReservedFraction() > max_reserved_fraction;
+}
+
 }  // namespace
 
 PairFollower::PairFollower(PairContext& context, ForwardedCalls& calls,
@@ -29,7 +36,7 @@ PairFollower::PairFollower(PairContext& context, ForwardedCalls& calls,
 
 absl::Status PairFollower::HandleRequest(wire::PairRequest request) {
   if (!mirrors_.empty() &&
-      context_.kv_cache.GetReservedFraction() > kMaxMirrorReservedFraction) {
+      IsKvMemoryScarce(context_, kMaxMirrorReservedFraction)) {
     return absl::ResourceExhaustedError("KV memory is too scarce for mirrors");
   }
   if (request.has_step()) return HandleStep(std::move(*request.mutable_step()));
@@ -59,8 +66,8 @@ void PairFollower::HandlePing(const wire::PairPing& ping) {
   wire::PairReply reply;
   reply.set_is_ready(
       calls_.TryConnect() &&
-      (!mirrors_.empty() || context_.kv_cache.GetReservedFraction() <
-                                kMaxMirrorReservedFraction / 2));
+      (!mirrors_.empty() ||
+       !IsKvMemoryScarce(context_, kMaxMirrorReservedFraction / 2)));
   connection_->Send(MessageType::kPairReply, reply);
 }
 

@@ -47,6 +47,7 @@ class Scheduler {
   // `offload` is not used by the destructor.
   void SetDecodeOffload(LayerOffload& offload) { decode_.SetOffload(offload); }
   const CostModel& cost_model() const { return context_.cost_model; }
+  const KvMemoryManager& memory() const { return memory_; }
 
   // Requires `peers`.
   KvExchange& kv_exchange() { return *exchange_; }
