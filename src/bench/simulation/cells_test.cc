@@ -177,9 +177,8 @@ TEST_F(CellsTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffAndReturns) {
   CheckPartitionOfTheFastestWorker(10 * kPeakRatePerWorker);
 }
 
-TEST_F(CellsTest, KnownIssueATenthOfTheWorkersIsCutOffDuringAnOverload) {
-  ExpectKnownIssue(
-      [](int seed) { CheckPartitionOfTheFastestWorker(/*rate=*/70, seed); });
+TEST_F(CellsTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffInAnOverload) {
+  CheckPartitionOfTheFastestWorker(/*rate=*/70);
 }
 
 }  // namespace
