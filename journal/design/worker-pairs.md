@@ -47,6 +47,10 @@ Layers of the same orchestrator, in the second row, where one offload in 37 was 
 ## Decision
 
 Pairs are no way to fewer cores: they cost bytes and CPU time where cores are the limit. They make a cluster pass where round trips are the limit, so `auto` uses them only there.
-In the fourth row, far owners loaded near partners that had better uses for their cores. Since then both members must have slow round trips; that rule has not been measured by itself.
+In the fourth row, far owners loaded near partners that had better uses for their cores. Since then both members must have slow round trips.
+
+**They are off by default.** With that rule, [a step from idle to 1,500 requests/s on 222 workers](full-size.md#the-run-of-080) lengthened the round trips, and so started pairs.
+Workers then sent 14 MB/s of mirrors each, a sixth of their traffic, and offloaded under 6% of their layers: the mirrors did not catch up, or the pair lost its comparison and later began again.
+`auto` would have to use the round trip of an idle cluster to be safe as a default.
 
 Left: partners are chosen by hash, not by latency; shared prefixes are mirrored once for each stream; the controller releases a pair's rarely called experts, which are then loaded again; the simulation has no pairs.

@@ -30,7 +30,10 @@ struct OrchestratorOptions {
   size_t kv_memory_bytes = 0;
   // The part of `kv_memory_bytes` that cached prefixes may keep.
   double prefix_cache_fraction = 0.5;
-  PairMode pair_mode = PairMode::kAuto;
+  // Pairs made 99.6% of requests good instead of 87% at round trips of 3.7 ms.
+  // They are off because their bytes deepen an overload; use kAuto where idle
+  // round trips are that long. See journal/design/worker-pairs.md.
+  PairMode pair_mode = PairMode::kNever;
 };
 
 // Connects the scheduler to gateways, expert hosts and controllers.

@@ -123,7 +123,7 @@ def test_mirror_yields_its_memory_to_a_long_prompt(start_cluster):
         connection.close()
 
 
-def test_a_light_load_uses_no_partner_by_default(start_pair):
+def test_a_light_load_uses_no_partner_in_auto_mode(start_pair):
     cluster = start_pair("auto")
 
     with Load(cluster):
