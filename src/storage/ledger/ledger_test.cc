@@ -233,6 +233,29 @@ TEST_F(LedgerTest, OwnerWithoutAConnectionSettlesACancelThroughAPeer) {
   EXPECT_EQ(record->usage, GetExpectedUsage(7));
 }
 
+TEST_F(LedgerTest, PeerRefusesABacklogOfRelayedCalls) {
+  Gateway& peer = AddGateway();
+  wire::OwnerCall call;
+  call.set_known_tenant_version("unknown");
+  const auto count_served_calls = [&](int call_count) {
+    int reply_count = 0;
+    int served_count = 0;
+    for (int index = 0; index < call_count; ++index) {
+      peer.ledger->ServeRelayedCall(call, [&](const auto& reply) {
+        ++reply_count;
+        served_count += reply.ok();
+      });
+    }
+    EXPECT_TRUE(RunUntil([&] { return reply_count == call_count; }));
+    return served_count;
+  };
+
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(RunUntil([&] { return !peer.ledger->IsCommitStalled(); }));
+    EXPECT_EQ(count_served_calls(40), 5);
+  }
+}
+
 TEST_F(LedgerTest, CancelWaitsForAnOwnerThatReturnedAfterExpiry) {
   Gateway& owner = AddGateway();
   const Ownership ownership = Accept(owner);

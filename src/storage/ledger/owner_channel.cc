@@ -10,6 +10,9 @@ namespace {
 // Far above the time of a commit, and short enough for a cancel to end its
 // stream within 1 s.
 constexpr Duration kRelayDelay = std::chrono::milliseconds(300);
+// One call of each kind, as from one gateway that is cut off. A slow ledger
+// makes all gateways relay, and this one's calls must not expire behind theirs.
+constexpr int kMaxRelayedCallCount = 5;
 
 }  // namespace
 
@@ -27,16 +30,21 @@ void OwnerChannel::Call(std::shared_ptr<const wire::OwnerCall> call,
 }
 
 void OwnerChannel::ServeRelayedCall(wire::OwnerCall call, Callback callback) {
-  if (IsInDoubt()) {
+  if (IsInDoubt() || relayed_call_count_ == kMaxRelayedCallCount) {
     return Post(
         std::bind_front(std::move(callback),
                         absl::UnavailableError("the ledger is unavailable")));
   }
+  ++relayed_call_count_;
   worker_.Submit<wire::OwnerReply>(
       [call = std::move(call)](auto& connection) {
         return ExecuteOwnerCall(connection, call);
       },
-      std::move(callback));
+      [this,
+       callback = std::move(callback)](absl::StatusOr<wire::OwnerReply> reply) {
+        --relayed_call_count_;
+        callback(std::move(reply));
+      });
 }
 
 void OwnerChannel::Advance(TimePoint now) {

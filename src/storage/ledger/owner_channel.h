@@ -25,7 +25,8 @@ class OwnerChannel {
   // Fails only after both paths have failed.
   void Call(std::shared_ptr<const wire::OwnerCall> call, Callback callback);
 
-  // Executes another gateway's call, unless this one's connection is in doubt.
+  // Executes another gateway's call, unless this one's connection is in doubt
+  // or busy with such calls.
   void ServeRelayedCall(wire::OwnerCall call, Callback callback);
 
   // Returns true while this gateway's own connection fails or stalls.
@@ -69,6 +70,7 @@ class OwnerChannel {
   const Ledger::Relay relay_;
   std::vector<std::shared_ptr<PendingCall>> pending_calls_;
   std::deque<TimePoint> submission_times_;  // Of the calls in `worker_`.
+  int relayed_call_count_ = 0;  // Those of other gateways, in `worker_`.
   std::optional<TimePoint> renewal_time_;
   postgres::Worker worker_;
 };
