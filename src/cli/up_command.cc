@@ -54,7 +54,9 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
   app.add_flag("--single-threaded", options.is_single_threaded,
                "Run each orchestrator and expert host on one core of its own, "
                "for many streams of a small model")
-      ->excludes(no_pinning_flag);
+      ->excludes(no_pinning_flag)
+      // CLI11 would list several exclusions in the order of their addresses.
+      ->option_text("Excludes: --no-pinning --worker-cores");
   app.add_flag("--no-restart", options.is_restart_disabled,
                "Do not restart processes that exit");
   app.add_flag("--demo", options.should_run_demo,
@@ -76,7 +78,8 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
              "Number of machines with one orchestrator and one expert host "
              "each")
           ->transform(RequireRange(2, kMaxProcessCount))
-          ->excludes("--orchestrators", "--expert-hosts");
+          ->excludes("--orchestrators", "--expert-hosts")
+          ->option_text("INT Excludes: --orchestrators --expert-hosts");
   CLI::Option* autoscale_flag =
       app.add_flag("--autoscale", options.should_autoscale,
                    "Run only as many of the workers as the demand needs")

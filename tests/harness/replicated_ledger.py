@@ -166,15 +166,18 @@ class Member:
     def copy_disk(self):
         """Returns the path of a copy that is consistent, like a snapshot of the volume."""
         destination = self.cluster.directory / f"{self.name}-copy"
-        members = [self]
+        standbys = []
         if "monitor_url" in self.describe() and self.fetch_status()["primary"] == self.name:
             # Running standbys would replace a primary that is frozen for a slow copy.
-            members[:0] = [Member(self.cluster, member["name"])
-                           for member in self.fetch_status()["members"]
-                           if member["name"] != self.name and member["state"] != "unreachable"]
+            standbys = [Member(self.cluster, member["name"])
+                        for member in self.fetch_status()["members"]
+                        if member["name"] != self.name and member["state"] != "unreachable"]
         with contextlib.ExitStack() as stack:
-            for member in members:
-                stack.enter_context(member.freeze())
+            for standby in standbys:
+                # The status can still list a standby that was just killed.
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    stack.enter_context(standby.freeze())
+            stack.enter_context(self.freeze())
             subprocess.run(["cp", "--archive", self.data_directory, destination], check=True)
         return destination
 
