@@ -47,3 +47,61 @@ Questions that no smaller cluster answers, since links, cells and the ledger's l
 
 1. Are 30,000 streams and 1,400 requests/s 99% good for five minutes, from an idle start? [The rehearsal](second-rehearsal.md) passed 6.4 requests/s for each worker, so it takes 222 of them.
 2. What do the losses of a worker, a gateway host, the ledger's primary and a tenth of the workers cost at that load?
+
+### Method
+
+222 eight-core workers, 20 four-core gateway hosts with two processes each, and three eight-core ledger hosts, two of them with a controller: 1,880 cores, all Zen 5, with 10% of steal time.
+Eleven further hosts sent the load. The build was 86e70b15 without 4210dbda, and not a unity build. The cluster took 630 core-hours.
+A sixth of that was lost because eleven hosts that each create 400 keys took longer than `prepare-load`'s timeout of 90 s.
+
+### A step from idle, with pairs
+
+1,500 requests/s at once, with `--pairing auto`. Three quarters of the requests missed, and that did not improve in 157 s, so I stopped it without a report.
+A decode call took 4.6 ms, with 730 steps and 5,500 packets a second on each worker. Longer round trips make the planner split cohorts and start [pairs](worker-pairs.md), and both lengthen the round trips.
+The next load changed two things, so I cannot say whether the step alone would have done that.
+
+### A ramp, without pairs
+
+700 requests/s, rising to 1,400 after 75 s, and then a window of 300 s: **96.0% good**, with 27,700 streams on average and 139 tokens/s per core. A decode call took 3.1 ms, and half of the workers' cores were idle.
+Order and bills were checked for 129 million tokens, and 1,100 streams were compared with the reference, without a violation.
+
+| Misses | Of all requests | Cause |
+|---|---|---|
+| 503, "the ledger is unavailable" | 2.5% | Below |
+| A gap over 500 ms | 1.1% | Not known. It was as frequent at 700 requests/s. No worker's core was away for over 170 ms. 5% of the streams migrated or failed over, and the tunnel's own retransmissions are another suspect |
+| First token | 0.24% | |
+| Mean gap | 0.11% | The median was 85 ms, so 30,000 streams need about 1,650 requests/s without the ledger's backlog |
+
+**The ledger.** PostgreSQL used 5 of the primary's 8 cores, and the tunnel and the controller most of the rest. Checkpoints made 12.5 million updates of `streams` in about 7 minutes, which grew to 1.8 GB.
+From 140 s on, the host had under half a core idle, and batches took over 0.3 s. Their gateways then relayed them, all to the first peer in address order, where each waited for the row locks of its own original.
+That peer's queue had no bound, so its own calls expired, it refused new requests, and the others moved on to the next peer. That follows from the code and from samples of the lock waits. Every gateway host logged 9 to 20 such timeouts over both loads.
+Stopping the controller on the primary's host at 235 s did not end the refusals.
+
+| Lost, 14 to 86 s after the window | Result | Target |
+|---|---|---|
+| A worker | Stalls of at most 1.5 s, and 600 of them in those 10 s, where 50 to 700 were usual | 1.5 s |
+| A gateway host | Stalls of up to 5.0 s, of which 3 s are the clients' read timeout | 0.5 s after the resume |
+| The ledger's primary | About 5,300 late first tokens, which is 3.8 s of arrivals, and 44 refusals | 5 s, and no refusal |
+| A tenth of the workers, cut off | Stalls of up to 2.9 s for 4,400 streams. 99.7% of the requests from 4 s later on were good | 99% within 5 s |
+
+### A question for a smaller cluster
+
+3. Does a bound on relayed calls end the ledger's refusals? They need 40 gateways and a saturated primary across a real network, but no large model, so 24 workers serve `tiny`.
+
+A gateway now queues at most five relayed calls, and refuses more, so that their senders try the next peer. The primary had six cores, and the load was 1,400 requests/s with prompts of 100 tokens. Rows are in the order of their runs.
+
+| Bound | Streams in the window | Refused for the ledger | Timeouts of the progress connection |
+|---|---|---|---|
+| No | 32,000 | 3,734 | 94 |
+| Yes | 18,000, since the workers refused more; no fair comparison | 0 | 0 |
+| Yes, with laxer admission | 47,000 | 0 | 19 |
+| No, with laxer admission | 47,000 | 1,317 | Not counted |
+
+The last two rows overloaded the gateways too: most streams had a gap over 500 ms. **In the last one, 66 of the 53,000 streams that the load's end disconnected were billed fewer tokens than their clients had read**, by 1 to 26 in those that I saw.
+That is about the ledger's backlog, so the check may have read them before their settlement. I gave the cluster back without reading them again, so it is not confirmed.
+
+### Next
+
+- Find the gaps over 500 ms. With the refusals gone they alone would still fail the run.
+- Halve the checkpoints' cost, or append them to a log. The bound ends the refusals, not the saturation. Keep controllers off the ledger's hosts.
+- Keep the planner from splitting cohorts when its calls are what lengthens the round trips.
