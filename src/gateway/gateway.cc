@@ -119,6 +119,7 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
   context_.emplace(RequestContext{runtime_.event_loop(), config, tokenizer,
                                   *ledger_, orchestrators_, quotas_, metrics_,
                                   options_.generation});
+  context_->generation_options.events = &metrics_.stream_events;
   responders_.emplace(*context_);
   generation_endpoints_.emplace(
       *context_, worker_, *responders_,

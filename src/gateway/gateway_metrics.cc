@@ -49,6 +49,7 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
           AddHistogram(registry, "gateway_request_duration_seconds",
                        "Time from a request's arrival to its settlement.",
                        {0.1, 0.25, 0.5, 1, 2.5, 5, 10, 25, 50, 100, 250})),
+      stream_events(registry),
       throttled_requests_(AddRefusalCounter(registry, "quota")),
       unavailable_requests_(AddRefusalCounter(registry, "unavailable")),
       invalid_requests_(AddRefusalCounter(registry, "invalid")) {

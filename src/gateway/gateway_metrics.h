@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "gateway/request_latency.h"
+#include "gateway/session_client/stream_events.h"
 #include "net/node/metrics.h"
 #include "protocol/cluster/cluster.pb.h"
 #include "storage/ledger/request_record.h"
@@ -46,6 +47,7 @@ class GatewayMetrics {
   prometheus::Histogram& first_token_seconds;
   prometheus::Histogram& token_gap_seconds;
   prometheus::Histogram& request_seconds;
+  StreamEvents stream_events;
   // As in GatewayReport.
   int64_t generating_stream_count = 0;
   uint64_t late_first_token_count = 0;

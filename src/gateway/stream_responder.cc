@@ -5,6 +5,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/latency_limits.h"
+
 namespace moeserve {
 namespace {
 
@@ -23,6 +25,7 @@ constexpr std::string_view kKeepAliveComment = ": keep-alive\n\n";
 StreamResponder::StreamResponder(RequestContext& context, Setup setup)
     : Responder(context.event_loop, std::move(setup)),
       tokenizer_(context.tokenizer),
+      events_(context.metrics.stream_events),
       runner_(*runners().front()),
       keep_alive_timer_(context.event_loop) {}
 
@@ -107,11 +110,28 @@ void StreamResponder::WriteTokens() {
     // The first token carries the prompt's cost, so its text alone delivers it.
     delivery_map_.AddToken(exchange().WriteMappedStream(
         event, position == 0 ? text_end : event.size(), is_last));
-    last_write_time_ = Clock::now();
+    RecordTokenWrite(position);
+  }
+  if (source.tokens().size() > formatter_->token_count()) {
+    hold_cause_ = exchange().IsWriteBlocked() ? StreamGapCause::kClient
+                                              : StreamGapCause::kLedger;
   }
   if (source.tokens().size() == formatter_->token_count())
     runner_.ContinueGeneration();
   LimitUnsentTokens();
+}
+
+// The Generation reports the gaps of tokens that were not held.
+void StreamResponder::RecordTokenWrite(int position) {
+  last_write_time_ = Clock::now();
+  const Duration gap =
+      last_write_time_ - std::exchange(last_token_time_, last_write_time_);
+  const auto cause = std::exchange(hold_cause_, std::nullopt);
+  if (!cause || gap <= kMaxTokenGap || position == runner_.start_position())
+    return;
+  events_.long_gaps.Record(*cause, "request_id={} position={} gap_ms={:.0f}",
+                           runner_.content().header.id, position,
+                           ToMilliseconds(gap));
 }
 
 void StreamResponder::LimitUnsentTokens() {

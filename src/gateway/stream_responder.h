@@ -29,6 +29,7 @@ class StreamResponder : public Responder {
   void Advance() override;
   void StartStream();
   void WriteTokens();
+  void RecordTokenWrite(int position);
   void LimitUnsentTokens();
   void ScheduleKeepAlive();
   void RecordProgress();
@@ -37,11 +38,15 @@ class StreamResponder : public Responder {
   int CountDeliveredTokens();
 
   const Tokenizer& tokenizer_;
+  StreamEvents& events_;
   RequestRunner& runner_;
   State state_ = State::kStarting;
   std::optional<StreamFormatter> formatter_;  // Set by StartStream().
   DeliveryMap delivery_map_;                  // From the start position.
   TimePoint last_write_time_;
+  TimePoint last_token_time_;
+  // Set if the next token could not be written when it was due.
+  std::optional<StreamGapCause> hold_cause_;
   Timer keep_alive_timer_;
 };
 

@@ -34,6 +34,9 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
         on_pending_prefix;
     // Receives the request ids of detached sessions that a resume may need.
     std::function<void(const std::vector<std::string>&)> on_detach;
+    // Optional.
+    std::function<void(const std::string& request_id, const LongGap&)>
+        on_long_gap;
   };
 
   GatewayLink(const Dependencies& dependencies,

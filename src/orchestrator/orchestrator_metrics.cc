@@ -78,7 +78,31 @@ OrchestratorMetrics::OrchestratorMetrics(prometheus::Registry& registry)
                                   "Work in flight over measured capacity.")),
       spool_records_(AddGauge(registry, "orchestrator_spool_records",
                               "Replicated records of gateways' spools.")),
-      pipelines_{{registry, "decode"}, {registry, "prefill"}} {}
+      pipelines_{{registry, "decode"}, {registry, "prefill"}},
+      long_gaps_(registry, "orchestrator_long_gaps",
+                 "Gaps over 500 ms between two tokens of a session.",
+                 "long gap",
+                 {"pause", "tenant_share", "queue", "step", "retry",
+                  "block_load", "network", "expert_host", "slow_pass"}) {}
+
+void OrchestratorMetrics::RecordLongGap(const std::string& request_id,
+                                        const LongGap& gap) {
+  const PassDelays& delays = gap.delays;
+  long_gaps_.Record(
+      gap.GetCause(),
+      "request_id={} position={} queue_ms={:.0f} pass_ms={:.0f} "
+      "pause_ms={:.0f} "
+      "streams={} cohorts={} slow_layers={} step_ms={:.0f} retry_ms={:.0f} "
+      "load_ms={:.0f} network_ms={:.0f} host_ms={:.0f} slowest_layer={} "
+      "layer_ms={:.0f} late_host={}",
+      request_id, gap.position, ToMilliseconds(gap.queue_time),
+      ToMilliseconds(gap.pass_time), ToMilliseconds(gap.pause_time),
+      gap.stream_count, gap.cohort_count, delays.slow_layer_count,
+      ToMilliseconds(delays.step_time), ToMilliseconds(delays.retry_time),
+      ToMilliseconds(delays.load_time), ToMilliseconds(delays.network_time),
+      ToMilliseconds(delays.host_time), delays.layer,
+      ToMilliseconds(delays.layer_time), delays.late_host);
+}
 
 void OrchestratorMetrics::Update(wire::OrchestratorReport& report,
                                  const SchedulerStatistics& statistics,

@@ -1,6 +1,7 @@
 #ifndef MOESERVE_ORCHESTRATOR_ORCHESTRATOR_METRICS_H_
 #define MOESERVE_ORCHESTRATOR_ORCHESTRATOR_METRICS_H_
 
+#include "net/node/event_log.h"
 #include "net/node/metrics.h"
 #include "orchestrator/scheduling/scheduler.h"
 #include "protocol/cluster/cluster.pb.h"
@@ -15,6 +16,7 @@ class OrchestratorMetrics {
   // Also adds the layer times to `report`.
   void Update(wire::OrchestratorReport& report,
               const SchedulerStatistics& statistics, size_t kv_resident_bytes);
+  void RecordLongGap(const std::string& request_id, const LongGap& gap);
   void SetSpoolRecordCount(size_t count) { spool_records_.Set(count); }
 
  private:
@@ -46,6 +48,7 @@ class OrchestratorMetrics {
   prometheus::Gauge& utilization_ratio_;
   prometheus::Gauge& spool_records_;
   ByPriority<PipelineCounters> pipelines_;
+  EventLog<LongGapCause> long_gaps_;
 };
 
 }  // namespace moeserve

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/latency_limits.h"
 #include "protocol/session/conversion.h"
 
 namespace moeserve {
@@ -157,6 +158,8 @@ void Generation::StartSession() {
 void Generation::RecordTokenTime() {
   const TimePoint now = Clock::now();
   const Duration gap = now - std::exchange(last_token_time_, now);
+  if (gap > kMaxTokenGap && has_received_token_) RecordLongGap(now - gap, now);
+  has_failed_over_ = false;
   if (is_finished_ || (migration_ && migration_->HasFailed(now))) {
     migration_.reset();
   }
@@ -165,6 +168,36 @@ void Generation::RecordTokenTime() {
       !migration_) {
     StartMigration();
   }
+}
+
+void Generation::RecordLongGap(TimePoint start_time, TimePoint now) const {
+  if (options_.events == nullptr) return;
+  const Duration pause = pool_.pause_meter().GetSilence(start_time, now);
+  const Duration silence = link_->silence_meter().GetSilence(start_time, now);
+  StreamGapCause cause = StreamGapCause::kOrchestrator;
+  if (silence > Duration::zero()) cause = StreamGapCause::kLinkSilence;
+  if (has_failed_over_) cause = StreamGapCause::kFailover;
+  if (pause > Duration::zero()) cause = StreamGapCause::kGatewayPause;
+  options_.events->long_gaps.Record(
+      cause,
+      "request_id={} position={} gap_ms={:.0f} orchestrator={} "
+      "silence_ms={:.0f} pause_ms={:.0f} session_tokens={}",
+      task_.request_id, task_.known_tokens.size() - 1,
+      ToMilliseconds(now - start_time), link_->address(),
+      ToMilliseconds(silence), ToMilliseconds(pause),
+      task_.known_tokens.size() - admission_position_);
+}
+
+void Generation::RecordMove(SessionMoveCause cause,
+                            const OrchestratorLink* source) {
+  observer_.HandleFailover();
+  if (options_.events == nullptr) return;
+  options_.events->session_moves.Record(
+      cause,
+      "request_id={} position={} orchestrator={} min_gap_fraction={:.2f}",
+      task_.request_id, task_.known_tokens.size(),
+      source != nullptr ? source->address() : "",
+      source != nullptr ? source->load().min_gap_fraction() : 0);
 }
 
 // The stream is not stalled, so it is routed and admitted like a new request.
@@ -189,11 +222,13 @@ absl::Status Generation::HandleMigrationToken(
     const wire::GeneratedToken& token) {
   if (token.position() < std::ssize(task_.known_tokens))
     return absl::OkStatus();
+  RecordMove(migration_->is_stalled_session() ? SessionMoveCause::kResumption
+                                              : SessionMoveCause::kSlow,
+             link_);
   const auto [link, session_id] = migration_->ReleaseSession(*this);
   CloseSession();
   link_ = link;
   session_id_ = session_id;
-  observer_.HandleFailover();
   HandleAdmission(/*cached_token_count=*/0);
   return HandleToken(token);
 }
@@ -302,7 +337,7 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
 
 void Generation::HandleRefusal(const std::string& reason) {
   refusal_reason_ = reason;
-  HandleLoss();
+  ReplaceSession(SessionMoveCause::kPreemption);
 }
 
 void Generation::HandleFailure(const std::string& reason) {
@@ -314,7 +349,7 @@ void Generation::HandleFailure(const std::string& reason) {
   if (std::exchange(failure_position_, position) != position &&
       pool_.HasAvailableLink({&address, 1})) {
     tried_addresses_ = {address};
-    return HandleLoss();
+    return ReplaceSession(SessionMoveCause::kFailure);
   }
   timer_.reset();
   migration_.reset();
@@ -322,11 +357,18 @@ void Generation::HandleFailure(const std::string& reason) {
 }
 
 void Generation::HandleLoss() {
+  if (!link_->is_connected())
+    return ReplaceSession(SessionMoveCause::kDisconnect);
+  ReplaceSession(link_->is_isolated() ? SessionMoveCause::kIsolation
+                                      : SessionMoveCause::kDrain);
+}
+
+void Generation::ReplaceSession(SessionMoveCause cause) {
   if (is_admitted_ && link_ != nullptr && link_->is_draining() &&
       link_->CanSendPages(Clock::now())) {
     moved_session_address_ = link_->address();
   }
-  link_ = nullptr;
+  const OrchestratorLink* source = std::exchange(link_, nullptr);
   if (is_finished_) return;
   if (is_admitted_) {
     // Sessions can end so soon after their admission that no check runs.
@@ -336,8 +378,9 @@ void Generation::HandleLoss() {
     }
     spdlog::debug("failover request_id={} position={}", task_.request_id,
                   task_.known_tokens.size());
+    has_failed_over_ = true;
     recovery_deadline_ = Clock::now() + options_.recovery_timeout;
-    observer_.HandleFailover();
+    RecordMove(cause, source);
   }
   StartSession();
 }
@@ -353,7 +396,7 @@ void Generation::HandleStall() {
   } else {
     link_->CloseSession(session_id_);
   }
-  HandleLoss();
+  ReplaceSession(SessionMoveCause::kSilence);
 }
 
 size_t Generation::GetRequestTokenCount() const {

@@ -10,6 +10,7 @@
 #include "base/timer.h"
 #include "gateway/session_client/migration.h"
 #include "gateway/session_client/orchestrator_pool.h"
+#include "gateway/session_client/stream_events.h"
 #include "gateway/session_client/stream_pace.h"
 #include "model/generation_request.h"
 
@@ -21,6 +22,7 @@ struct GenerationOptions {
   Duration recovery_timeout = std::chrono::seconds(20);
   // Without a token from an orchestrator that is connected.
   Duration stall_timeout = std::chrono::seconds(120);
+  StreamEvents* events = nullptr;  // Optional.
 };
 
 // The prompts of one HTTP request that has several; see wire::StartSession.
@@ -104,6 +106,10 @@ class Generation : private SessionObserver {
   void StartMigration();
   absl::Status HandleMigrationToken(const wire::GeneratedToken& token);
   void RecordTokenTime();
+  void RecordLongGap(TimePoint start_time, TimePoint now) const;
+  // `source` is the link that the stream leaves, or null.
+  void RecordMove(SessionMoveCause cause, const OrchestratorLink* source);
+  void ReplaceSession(SessionMoveCause cause);
   int CountBilledPages(int billed_token_count) const;
   void CloseSession();
   void ScheduleFailure(Duration delay, std::string message);
@@ -150,6 +156,7 @@ class Generation : private SessionObserver {
 
   StreamPace pace_;
   bool has_received_token_ = false;
+  bool has_failed_over_ = false;               // Since the last token.
   std::vector<SampledToken> prompt_logprobs_;  // Until the first token.
   std::optional<Migration> migration_;
 

@@ -58,7 +58,9 @@ class GenerationTest : public testing::Test, protected Generation::Observer {
   boost::asio::io_context event_loop_;
   FakeFleet fleet_{event_loop_};
   std::unique_ptr<FakeOrchestrator> first_ = fleet_.AddOrchestrator();
-  GenerationOptions options_{.vocabulary_size = 8192};
+  prometheus::Registry registry_;
+  StreamEvents events_{registry_};
+  GenerationOptions options_{.vocabulary_size = 8192, .events = &events_};
   const GenerationRequest request_{.prompt = {1, 2, 3},
                                    .max_tokens = kMaxTokens};
   std::optional<Generation> generation_;
@@ -503,6 +505,8 @@ TEST_F(StalledSessionTest, ContinuesIfItPrecedesItsReplay) {
   first_->SetTokenLimit(kMaxTokens);
   WaitForTokens(kMaxTokens);
   EXPECT_EQ(first_->starts.size(), 1);
+  EXPECT_EQ(events_.session_moves.GetCount(SessionMoveCause::kSilence), 1);
+  EXPECT_EQ(events_.session_moves.GetCount(SessionMoveCause::kResumption), 1);
 }
 
 TEST_F(StalledSessionTest, ClosesAtTheFirstTokenOfItsReplay) {
@@ -544,6 +548,7 @@ TEST_F(MigrationTest, SlowSessionContinuesUntilItIsOvertaken) {
   EXPECT_EQ(second_->starts.at(0).known_tokens_size(), 5);
   EXPECT_EQ(admissions_.size(), 1);
   EXPECT_EQ(failover_count_, 1);
+  EXPECT_EQ(events_.session_moves.GetCount(SessionMoveCause::kSlow), 1);
 }
 
 TEST_F(MigrationTest, LastTokenOfSlowSessionEndsMigration) {

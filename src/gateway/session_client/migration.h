@@ -43,6 +43,8 @@ class Migration : private SessionObserver {
     return {std::exchange(link_, nullptr), session_id_};
   }
 
+  bool is_stalled_session() const { return deadline_ == TimePoint::min(); }
+
   bool HasFailed(TimePoint now) const {
     return link_ == nullptr || now > deadline_;
   }

@@ -242,6 +242,7 @@ absl::Status OrchestratorLink::HandleFrame(Connection& connection,
     return on_other_frame_ ? on_other_frame_(connection, frame)
                            : absl::OkStatus();
   RETURN_IF_ERROR(ParseMessage(frame, events_));
+  silence_meter_.RecordEvent(Clock::now());
   silence_ = Duration::zero();
   is_stall_logged_ = false;
   answered_session_id_ =

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "base/silence_meter.h"
 #include "gateway/session_client/orchestrator_view.h"
 #include "net/rpc/rpc_client.h"
 #include "protocol/session/session.pb.h"
@@ -114,6 +115,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   bool is_draining() const { return load().is_draining(); }
   bool is_isolated() const { return load().is_isolated(); }
   size_t session_count() const { return sessions_.size(); }
+  const SilenceMeter& silence_meter() const { return silence_meter_; }
 
   // Measures the orchestrator's silence, and closes the connection if
   // StartSession commands stay unanswered, as on a link that passes only a few
@@ -154,7 +156,8 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   uint64_t awaited_session_id_ = 0;
   // Summed from intervals, so that a pause of this process does not count.
   Duration answer_delay_{};
-  Duration silence_{};  // While there are sessions.
+  Duration silence_{};          // While there are sessions.
+  SilenceMeter silence_meter_;  // By SessionEvents.
   bool is_stall_logged_ = false;
   Duration unused_time_{};
   bool is_idle_ = false;

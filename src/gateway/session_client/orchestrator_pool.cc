@@ -274,6 +274,7 @@ void OrchestratorPool::ProbeSlowLinks() {
 }
 
 void OrchestratorPool::MaintainLinks() {
+  pause_meter_.RecordEvent(Clock::now());
   std::erase_if(entries_, [](const auto& item) {
     const Entry& entry = item.second;
     return entry.link->session_count() == 0 && !entry.is_member &&

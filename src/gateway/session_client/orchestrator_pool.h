@@ -93,6 +93,8 @@ class OrchestratorPool {
   void FillReport(wire::GatewayReport& report) const;
 
   boost::asio::io_context& event_loop() const { return event_loop_; }
+  // Measures pauses of the event loop.
+  const SilenceMeter& pause_meter() const { return pause_meter_; }
   SignatureTable& signatures() { return signatures_; }
   TenantStreams& tenant_streams() { return tenant_streams_; }
 
@@ -140,6 +142,7 @@ class OrchestratorPool {
   TimePoint expert_outage_end_time_ = TimePoint::min();
   SignatureTable signatures_;
   TenantStreams tenant_streams_;
+  SilenceMeter pause_meter_;  // By `timer_`.
   PeriodicTimer timer_;
   PeriodicTimer probe_timer_;
 };

@@ -20,6 +20,8 @@ constexpr auto kMinLoadWait = std::chrono::milliseconds(100);
 // A call that is pending for longer waits for more than a queue or one
 // retransmission, so the segments behind it will not run soon.
 constexpr auto kMinBlockingTime = std::chrono::milliseconds(300);
+// In a pass of 24 layers that exceeds kMaxTokenGap, some layer takes longer.
+constexpr auto kMinSlowLayerTime = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -37,12 +39,15 @@ LayerPipeline::LayerPipeline(boost::asio::io_context& event_loop,
 
 void LayerPipeline::Launch(SegmentList segments) {
   ++launch_count_;
+  const TimePoint now = Clock::now();
   for (auto& segment : segments) {
     segment->launch_index = launch_count_;
+    segment->launch_time = now;
     in_flight_load_ += segment->GetLoad();
     layers_[0].ready_segments.push_back(std::move(segment));
   }
   if (!straggler_timer_) {
+    pause_meter_.Restart(now);
     straggler_timer_.emplace(event_loop_, kStragglerTimeout / 2,
                              [this] { CheckStragglers(); });
   }
@@ -281,6 +286,9 @@ void LayerPipeline::ForwardCompleteSegments(
       PrefetchForWriting(&segment->batch, sizeof segment->batch +
                                               sizeof segment->batch_row_index);
   }
+  const TimePoint now = Clock::now();
+  const bool is_slow = priority_ == Priority::kUrgent && cohort->call_time &&
+                       now - cohort->start_time >= kMinSlowLayerTime;
   bool has_pending_segment = false;
   for (int index = 0; index < step.segments().size(); ++index) {
     std::unique_ptr<Segment>& segment = step.segments()[index];
@@ -292,6 +300,7 @@ void LayerPipeline::ForwardCompleteSegments(
       has_pending_segment = true;
       continue;
     }
+    if (is_slow) RecordSlowLayer(*cohort, *segment, now);
     segment->batch = cohort->batch;
     segment->batch_row_index = step.GetBatchRowIndex(index);
     ready.push_back(std::move(segment));
@@ -299,6 +308,24 @@ void LayerPipeline::ForwardCompleteSegments(
   cohort->first_result_time.reset();
   if (!has_pending_segment) std::erase(cohorts_, cohort);
   StartStep(next_layer);
+}
+
+void LayerPipeline::RecordSlowLayer(const Cohort& cohort, Segment& segment,
+                                    TimePoint now) {
+  if (!segment.delays) segment.delays = std::make_unique<PassDelays>();
+  PassDelays& delays = *segment.delays;
+  const ExpertCallTiming& timing = cohort.batch->timing;
+  ++delays.slow_layer_count;
+  delays.step_time += *cohort.call_time - cohort.start_time;
+  delays.retry_time += timing.retry_time;
+  delays.load_time += timing.load_time - timing.retry_time;
+  delays.network_time += timing.network_time;
+  delays.host_time +=
+      now - *cohort.call_time - timing.load_time - timing.network_time;
+  if (now - cohort.start_time <= delays.layer_time) return;
+  delays.layer = cohort.batch->layer;
+  delays.layer_time = now - cohort.start_time;
+  delays.late_host = cohort.batch->late_host;
 }
 
 void LayerPipeline::FailCohort(const std::shared_ptr<Cohort>& cohort,
@@ -322,6 +349,7 @@ void LayerPipeline::DropIfStopped(std::unique_ptr<Segment>& segment) {
 // Splits slow cohorts, and frees the segments of stopped sequences that wait.
 void LayerPipeline::CheckStragglers() {
   const TimePoint now = Clock::now();
+  pause_meter_.RecordEvent(now);
   for (const auto& cohort : std::vector(cohorts_)) {
     if (!cohort->call_time || now - *cohort->call_time < kStragglerTimeout) {
       continue;

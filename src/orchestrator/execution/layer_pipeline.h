@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/executor.h"
+#include "base/silence_meter.h"
 #include "net/rpc/periodic_timer.h"
 #include "orchestrator/execution/layer_offload.h"
 #include "orchestrator/execution/layer_step.h"
@@ -77,6 +78,8 @@ class LayerPipeline {
   RowLoad in_flight_load() const { return in_flight_load_; }
   // The total time in which some call had a long ExpertCallTiming::load_time.
   Duration load_wait_time() const { return load_wait_time_; }
+  // Measures pauses of the event loop while segments are in flight.
+  const SilenceMeter& pause_meter() const { return pause_meter_; }
   const PipelineStatistics& statistics() const { return statistics_; }
 
  private:
@@ -110,6 +113,8 @@ class LayerPipeline {
   void RecordLoadWait(Duration load_time);
   void RecordCompleteCall(const Cohort& cohort);
   void ForwardCompleteSegments(const std::shared_ptr<Cohort>& cohort);
+  static void RecordSlowLayer(const Cohort& cohort, Segment& segment,
+                              TimePoint now);
   void FailCohort(const std::shared_ptr<Cohort>& cohort,
                   const absl::Status& status);
   void DropIfStopped(std::unique_ptr<Segment>& segment);
@@ -132,6 +137,7 @@ class LayerPipeline {
   TimePoint load_wait_end_time_;
   PipelineStatistics statistics_;
   std::optional<PeriodicTimer> straggler_timer_;
+  SilenceMeter pause_meter_;  // By that timer.
 };
 
 }  // namespace moeserve

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/decoder.h"
+#include "orchestrator/execution/pass_delays.h"
 #include "orchestrator/execution/sequence.h"
 #include "orchestrator/expert_client/expert_client.h"
 #include "orchestrator/scheduling/cost_model.h"
@@ -42,6 +43,8 @@ struct Segment {
   const double local_cost;  // Predicted seconds of tasks per layer.
 
   int64_t launch_index = 0;  // Equal for segments that were launched together.
+  TimePoint launch_time;
+  std::unique_ptr<PassDelays> delays;  // Null unless a decode layer was slow.
   // In prefill, by a clock that stops while calls wait for block loads.
   TimePoint predicted_end_time;
 

@@ -12,6 +12,7 @@
 #include "model/generation_request.h"
 #include "orchestrator/admission/fair_queue.h"
 #include "orchestrator/kv/kv_cache.h"
+#include "orchestrator/scheduling/long_gap.h"
 #include "protocol/session/expert_signature.h"
 #include "protocol/session/session.pb.h"
 
@@ -50,6 +51,8 @@ struct SequenceRequest {
   std::function<void(int cached_token_count)> on_admission;
   // Receives each new token and returns whether to generate another.
   std::function<bool(int output_position, const SampledToken&)> on_token;
+  // Optional. Runs before the `on_token` that ends a gap over kMaxTokenGap.
+  std::function<void(const LongGap&)> on_long_gap;
   // Optional. The client may see the first or the last token next, so gateways
   // should get the prefix cache's page changes now. To find the sequence, they
   // must have those up to `required_time`.
@@ -135,6 +138,7 @@ struct Sequence {
   // The time of the next token that gives a mean gap of one period.
   TimePoint mean_gap_deadline;
   TimePoint last_token_time;
+  TimePoint slowed_time;  // When a cohort last omitted it for other tenants.
   TimePoint reservation_time;  // Of its first KV page.
   Duration gap_slack{};  // The sum, over its gaps, of the limit minus the gap.
   // Its owner sets it at the request's last token.

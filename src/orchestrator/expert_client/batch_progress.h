@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -22,6 +23,9 @@ class BatchProgress {
   bool IsComplete() const { return incomplete_row_count_ == 0; }
 
   ExpertCallTiming& timing() { return batch_->timing; }
+  void RecordLateHost(const std::string& address) {
+    if (batch_->late_host.empty()) batch_->late_host = address;
+  }
 
   RowRequests ListAllRows() const;
   // Returns the parts of `requests` that have no result yet.

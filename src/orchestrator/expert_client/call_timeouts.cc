@@ -103,6 +103,8 @@ bool ClusterExpertClient::ShouldLeaveHost(const Call& call,
 }
 
 void ClusterExpertClient::CheckCall(Call& call, TimePoint now) {
+  if (now >= call.hedge_time)
+    FindBatch(call.batch_id)->progress.RecordLateHost(call.host->address);
   if (call.host->liveness.IsSuspected() || ShouldLeaveHost(call, now))
     return MoveCall(call, now);
   if (call.is_waiting_for_load) {

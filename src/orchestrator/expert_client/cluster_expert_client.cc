@@ -247,8 +247,8 @@ void ClusterExpertClient::RecordTiming(const Call& call,
   timing.network_time = std::max<Duration>(
       Clock::now() - call.send_time - microseconds(header.host_microseconds),
       Duration::zero());
-  timing.load_time = call.send_time - batch->start_time +
-                     microseconds(header.load_microseconds);
+  timing.retry_time = call.send_time - batch->start_time;
+  timing.load_time = timing.retry_time + microseconds(header.load_microseconds);
   timing.compute_time = microseconds(header.compute_microseconds);
   timing.host_thread_count = call.host->thread_count;
   timing.is_local = call.host->is_local;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "absl/status/status.h"
@@ -23,6 +24,7 @@ struct ExpertCallTiming {
   // Lost to block loads, and before the answering call was sent: no host was
   // usable, or the first one refused, stalled or failed.
   Duration load_time{};
+  Duration retry_time{};    // The part of `load_time` before that call.
   Duration compute_time{};  // As in ExpertReplyHeader.
   int expert_count = 0;     // Distinct experts of the batch.
   int host_thread_count = 1;
@@ -40,6 +42,7 @@ struct ExpertBatch {
   std::vector<ExpertResult> results;
   std::vector<SharedBuffer> result_buffers;  // Own the memory of `results`.
   ExpertCallTiming timing;  // Of the reply that last completed rows.
+  std::string late_host;    // The first whose call was late, if any.
 };
 
 // Calls experts on expert hosts. Use it only on its event loop.

@@ -276,6 +276,7 @@ std::vector<std::shared_ptr<Sequence>> DecodePlanner::TakeCohort(
     if (const auto limit = row_limits_.find(sequence->account.get());
         limit != row_limits_.end()) {
       is_taken = is_taken && limit->second-- > 0;
+      if (!is_taken) sequence->slowed_time = now;
       // It must not make the next cohort due early.
       sequence->mean_gap_deadline = std::max(
           sequence->mean_gap_deadline, now + FromSeconds(plan_.pass_seconds));

@@ -78,6 +78,7 @@ class DecodePlanner {
   }
 
   int GetMaxCohortRowCount() const;
+  const DecodePlan& plan() const { return plan_; }
   bool empty() const { return queue_.empty(); }
 
  private:

@@ -4,6 +4,8 @@
 #include <cassert>
 #include <utility>
 
+#include "base/latency_limits.h"
+
 namespace moeserve {
 namespace {
 
@@ -214,6 +216,9 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
     if (!segment->samples_token || sequence.is_stopped()) continue;
     assert(segment->end == sequence.tokens.size());
     ++context_.statistics.generated_token_count;
+    if (priority == Priority::kUrgent &&
+        now - sequence.last_token_time > kMaxTokenGap)
+      ReportLongGap(*segment, now);
     sequence.tokens.push_back(segment->sampled_token.token);
     if (sequence.request.on_token(
             segment->end - sequence.request.generation.prompt.size(),
@@ -227,6 +232,23 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
     publisher_.RecordToken(segment->sequence);
   }
   LaunchCohorts();
+}
+
+void Scheduler::ReportLongGap(const Segment& segment, TimePoint now) const {
+  const Sequence& sequence = *segment.sequence;
+  if (!sequence.request.on_long_gap) return;
+  const TimePoint start_time = sequence.last_token_time;
+  sequence.request.on_long_gap(
+      {.position = segment.end -
+                   static_cast<int>(sequence.request.generation.prompt.size()),
+       .queue_time = segment.launch_time - start_time,
+       .pass_time = now - segment.launch_time,
+       .pause_time =
+           decode_.pipeline().pause_meter().GetSilence(start_time, now),
+       .is_tenant_slowed = sequence.slowed_time >= start_time,
+       .stream_count = static_cast<int>(memory_.load().row_count),
+       .cohort_count = decode_.planner().plan().cohort_count,
+       .delays = segment.delays ? *segment.delays : PassDelays()});
 }
 
 void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence,

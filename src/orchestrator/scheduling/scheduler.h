@@ -72,6 +72,7 @@ class Scheduler {
   void LaunchCohorts();
   bool IsLimitedByRoundTrips() const;
   void CompletePass(Priority priority, const SegmentList& segments);
+  void ReportLongGap(const Segment& segment, TimePoint now) const;
   void EnqueueDecode(const std::shared_ptr<Sequence>& sequence, TimePoint now);
   void RunMaintenance();
 
