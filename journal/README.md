@@ -66,6 +66,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Messages without tokens](design/messages-without-tokens.md)
 - [Ledger throughput and growth](design/ledger-throughput.md)
 - [Small fixes by root cause: SQL files, the heap, admin bodies and replies as history](design/local-fixes.md)
+- [Shortening the manual](design/manual.md)
 - [30,000 streams on one machine](design/many-streams.md)
 - [Misses on idle cores](design/misses-on-idle-cores.md)
 - [Model files and their verification](design/model-directory.md)
