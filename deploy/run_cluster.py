@@ -19,6 +19,7 @@ from runner.merge import build_report
 from runner.readiness import wait_for_cluster
 from runner.report_text import format_report
 from runner.server_host import LOG_DIRECTORY, NODE_PATTERNS, start_host, start_sampler, stop_units
+from runner.tenants import create_tenants
 
 MAX_RANGE_LENGTH = 10000
 
@@ -127,8 +128,19 @@ def configure_status(parser: argparse.ArgumentParser) -> Action:
         AdminClient(bundle, flags.timeout).fetch_json("GET", "/admin/status")))
 
 
+def configure_create_tenants(parser: argparse.ArgumentParser) -> Action:
+    """On a ledger host: wait for the cluster, and create the load's tenants without quotas."""
+    parser.add_argument("--tenants", type=parse_count, default=400, help="their number")
+    wait_until_ready = configure_wait(parser)
+
+    def run_create_tenants(bundle: Bundle, flags: argparse.Namespace) -> None:
+        wait_until_ready(bundle, flags)
+        create_tenants(bundle, flags.tenants)
+    return run_create_tenants
+
+
 def configure_prepare_load(parser: argparse.ArgumentParser) -> Action:
-    """Generate the model on this load host, and get a key of each tenant."""
+    """Generate the model on this load host, and wait for the tenants."""
     parser.add_argument("--tenants", type=parse_count, default=400, help="their number")
     parser.add_argument("--timeout", type=float, default=90, help="in seconds")
     return lambda bundle, flags: prepare_load_host(bundle, AdminClient(bundle, flags.timeout),
@@ -165,9 +177,12 @@ def configure_merge(parser: argparse.ArgumentParser) -> Action:
                         help="of all hosts of the inventory")
     parser.add_argument("--timeline-step", type=parse_count, default=1, help="seconds per row")
     parser.add_argument("--json-file", type=parse_path, help="receives the full report")
+    parser.add_argument("--skip-verification", action="store_true",
+                        help="compare no token with the reference, and exit with 1")
 
     def run_merge(bundle: Bundle, flags: argparse.Namespace) -> None:
-        report = build_report(bundle, flags.directories, flags.seed, flags.server_cores)
+        report = build_report(bundle, flags.directories, flags.seed, flags.server_cores,
+                              not flags.skip_verification)
         print(format_report(report, flags.timeline_step))
         if flags.json_file:
             flags.json_file.write_text(json.dumps(report))
@@ -177,8 +192,9 @@ def configure_merge(parser: argparse.ArgumentParser) -> Action:
 
 COMMANDS = {"pack": configure_pack, "plan": configure_plan, "start": configure_start,
             "stop": configure_stop, "restart": configure_restart, "wait": configure_wait,
-            "status": configure_status, "prepare-load": configure_prepare_load,
-            "load": configure_load, "merge": configure_merge}
+            "status": configure_status, "create-tenants": configure_create_tenants,
+            "prepare-load": configure_prepare_load, "load": configure_load,
+            "merge": configure_merge}
 
 
 def main() -> None:

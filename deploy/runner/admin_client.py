@@ -21,7 +21,7 @@ class AdminClient:
 
     def __init__(self, bundle: Bundle, timeout_seconds: float) -> None:
         self.addresses = bundle.list_addresses("gateway")
-        self.admin_key = (bundle.deployment / "secrets/admin-key").read_text()
+        self.admin_key = bundle.read_secret("admin-key")
         self._tls_context = ssl.create_default_context(cafile=bundle.deployment / "endpoint.crt")
         self._deadline = time.monotonic() + timeout_seconds
 

@@ -47,6 +47,9 @@ class Bundle:
     def list_addresses(self, role: str) -> list[str]:
         return [address for address, host in self.read_hosts().items() if role in host["roles"]]
 
+    def read_secret(self, name: str) -> str:
+        return (self.deployment / "secrets" / name).read_text()
+
     def read_model_flags(self) -> dict[str, Any]:
         return dict(json.loads((self.deployment / "model.json").read_text()))
 

@@ -1,7 +1,5 @@
 """Prepares this host as a client of the cluster, and runs one shard of a load."""
 
-import concurrent.futures
-import functools
 import gzip
 import json
 import os
@@ -12,28 +10,28 @@ from pathlib import Path
 
 from runner.admin_client import AdminClient
 from runner.bundle import ENDPOINT_NAME, INSTALL_DIRECTORY, MODEL_DIRECTORY, Bundle, RunnerError
+from runner.tenants import derive_tenant_keys
 
 CLUSTER_FILE = INSTALL_DIRECTORY / "cluster.json"
-ADMIN_CONNECTION_COUNT = 8
 DEFAULT_BENCH_FLAGS = {"--gap-limit-ms": 120, "--overrun": 5, "--read-timeout": 3,
                        "--check-timeout": 20, "--defer-verification": 300}
 
 
-def create_tenant_key(client: AdminClient, name: str) -> dict[str, str]:
-    """Creates the tenant if it is new. A tenant can have many keys, so each host has its own."""
+def add_tenant_key(client: AdminClient, name: str) -> None:
+    """Creates the tenant if it is new."""
     path = f"/admin/tenants/{name}"
-    response = client.fetch_json("PUT", path,
-                                 {"max_streams": None, "expert_calls_per_second": None})
-    if "api_key" not in response:
-        response = client.fetch_json("POST", f"{path}/keys")
-    return {"name": name, "api_key": response["api_key"]}
+    if "api_key" not in client.fetch_json("PUT", path):
+        client.fetch_json("POST", f"{path}/keys")
 
 
 def prepare_load_host(bundle: Bundle, client: AdminClient, tenant_count: int) -> None:
     bundle.generate_model(MODEL_DIRECTORY)
-    with concurrent.futures.ThreadPoolExecutor(ADMIN_CONNECTION_COUNT) as pool:
-        tenants = list(pool.map(functools.partial(create_tenant_key, client),
-                                [f"tenant-{index}" for index in range(tenant_count)]))
+    tenants = [{"name": name, "api_key": key}
+               for name, key in derive_tenant_keys(bundle, tenant_count).items()]
+    try:
+        client.fetch_json("GET", f"/admin/tenants/{tenants[-1]['name']}")
+    except RunnerError as error:
+        raise RunnerError(f"{error}; run create-tenants on a ledger host") from None
     CLUSTER_FILE.touch(mode=0o600)
     CLUSTER_FILE.write_text(json.dumps({
         "gateways": [f"https://{ENDPOINT_NAME}"], "addresses": client.addresses,
@@ -46,7 +44,7 @@ def wait_for_shards(client: AdminClient, seed: int, shard_count: int) -> int:
 
     Each shard adds a key to one tenant, so all read the same times from the ledger."""
     name = f"load-{seed}"
-    create_tenant_key(client, name)
+    add_tenant_key(client, name)
     for _ in client.iterate_attempts():
         keys = client.fetch_json("GET", f"/admin/tenants/{name}/keys")["data"]
         if len(keys) >= shard_count:

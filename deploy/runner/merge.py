@@ -1,5 +1,6 @@
 """Merges the shards' results and the hosts' samples into one report."""
 
+import collections
 import gzip
 import json
 import subprocess
@@ -8,8 +9,11 @@ from pathlib import Path
 from typing import Any
 
 from runner.bundle import Bundle, RunnerError
-from runner.host_usage import (WORKER_ROLES, compute_host_rates, compute_token_budget,
-                               describe_distributions)
+from runner.host_usage import (WORKER_ROLES, HostUsage, compute_token_budget,
+                               describe_distributions, sum_counters, sum_samples)
+from runner.machine_ranking import describe_machine, describe_spread, list_last_machines
+from runner.sampler import read_samples
+from runner.time_breakdown import compute_core_percentages, compute_gap_parts
 
 Report = dict[str, Any]
 
@@ -21,14 +25,22 @@ def find_files(directories: list[Path], pattern: str) -> list[Path]:
     return list({path.name: path for path in paths}.values())
 
 
-def merge_shards(bundle: Bundle, paths: list[Path], server_cores: float) -> Report:
-    """Also compares the shards' streams with the reference."""
+def remove_stream_samples(shard_json: bytes) -> bytes:
+    return json.dumps(json.loads(shard_json) | {"unverified_streams": []}).encode()
+
+
+def merge_shards(bundle: Bundle, paths: list[Path], server_cores: float,
+                 should_verify: bool) -> Report:
+    """If should_verify, also compares the shards' streams with the reference."""
     with tempfile.TemporaryDirectory() as directory:
-        bundle.generate_model(Path(directory, "model"))
+        if should_verify:
+            bundle.generate_model(Path(directory, "model"))
         for path in paths:
-            Path(directory, path.stem).write_bytes(gzip.decompress(path.read_bytes()))
+            shard_json = gzip.decompress(path.read_bytes())
+            Path(directory, path.stem).write_bytes(
+                shard_json if should_verify else remove_stream_samples(shard_json))
         bench = subprocess.run(
-            [bundle.program, "bench", "--json", "--model-dir=model",
+            [bundle.program, "bench", "--json", *(["--model-dir=model"] if should_verify else []),
              f"--server-cores={server_cores}", "--merge", *(path.stem for path in paths)],
             cwd=directory, stdout=subprocess.PIPE)
     if not bench.stdout:
@@ -36,28 +48,52 @@ def merge_shards(bundle: Bundle, paths: list[Path], server_cores: float) -> Repo
     return dict(json.loads(bench.stdout))
 
 
+def describe_group(hosts: dict[str, HostUsage], server: dict[str, Any]) -> dict[str, Any]:
+    rates = [usage.compute_rates() for usage in hosts.values()]
+    machines = [{"host": name, "processor": usage.processor}
+                | describe_machine(host_rates, usage.sampled_seconds, server.get("layer_count", 0))
+                for (name, usage), host_rates in zip(hosts.items(), rates)]
+    return {"processors": dict(collections.Counter(usage.processor for usage in hosts.values())),
+            "core_percent": compute_core_percentages(rates,
+                                                     server.get("threads_per_orchestrator", 0)),
+            "spread": describe_spread(machines), "last_machines": list_last_machines(machines),
+            "rates": describe_distributions(rates), "machines": machines}
+
+
 def add_host_usage(bundle: Bundle, sample_files: list[Path], report: Report) -> None:
     start_time, window = report["settings"]["start_time"], report["settings"]["window"]
     hosts = bundle.read_hosts()
-    rates = compute_host_rates(sample_files, start_time + window["start_s"],
-                               start_time + window["end_s"])
+    samples = [read_samples(path) for path in sample_files]
+    usages = sum_samples(samples, start_time + window["start_s"], start_time + window["end_s"])
+    rates = {name: usage.compute_rates() for name, usage in usages.items()}
     report["hosts"] = rates
-    groups = {name: "+".join(hosts[name]["roles"]) if name in hosts else "load" for name in rates}
-    report["host_groups"] = {
-        group: describe_distributions([rates[name] for name in groups if groups[name] == group])
-        for group in sorted(set(groups.values()))}
+    groups: dict[str, dict[str, HostUsage]] = collections.defaultdict(dict)
+    for name, usage in usages.items():
+        groups["+".join(hosts[name]["roles"]) if name in hosts else "load"][name] = usage
+    report["host_groups"] = {name: describe_group(groups[name], report["server"])
+                             for name in sorted(groups)}
+    window_totals = sum_counters(usages)
+    run_totals = sum_counters(sum_samples(samples, start_time,
+                                          start_time + len(report["time_series"])))
+    report["counters"] = [{"name": name, "window": window_totals.get(name, 0), "whole_load": total}
+                          for name, total in sorted(run_totals.items())]
     workers = {address for role in WORKER_ROLES for address in bundle.list_addresses(role)}
     sampled_workers = [rates[address] for address in workers if address in rates]
     if sampled_workers and report["throughput"] and report["server"]:
         report["budget_us_per_token"] = compute_token_budget(report, sampled_workers, len(workers))
+        report["gap_parts_ms"] = compute_gap_parts(report["server"], list(rates.values()))
     report["sampled_hosts"] = f"{len(hosts.keys() & rates.keys())} of {len(hosts)}"
 
 
-def build_report(bundle: Bundle, directories: list[Path], seed: int, server_cores: float) -> Report:
+def build_report(bundle: Bundle, directories: list[Path], seed: int, server_cores: float,
+                 should_verify: bool) -> Report:
     pattern = f"load-{seed}-*.json.gz"
     shard_files = find_files(directories, pattern)
     if not shard_files:
         raise RunnerError(f"found no {pattern} in {', '.join(map(str, directories))}")
-    report = merge_shards(bundle, shard_files, server_cores)
+    report = merge_shards(bundle, shard_files, server_cores, should_verify)
+    if not should_verify:
+        report["passed"] = report["conditions"]["no_violation"] = False
+        report["check_errors"].append("--skip-verification compared no token with the reference")
     add_host_usage(bundle, find_files(directories, "samples-*.jsonl.gz"), report)
     return report

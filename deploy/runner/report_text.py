@@ -3,7 +3,8 @@
 import collections
 from typing import Any
 
-JSON_ONLY_FIELDS = ("tenants", "hosts", "errors")
+JSON_ONLY_FIELDS = ("tenants", "hosts", "errors", "stalls")
+PRINTED_STALL_COUNT = 10
 MIN_PRINTED_RATE = 0.01
 
 
@@ -47,8 +48,15 @@ def format_report(report: dict[str, Any], timeline_step: int) -> str:
     seconds = fields.pop("time_series")
     fields["timeline"] = [summarize_seconds(seconds[start:start + timeline_step])
                           for start in range(0, len(seconds), timeline_step)]
-    for group, rows in fields.pop("host_groups").items():
-        fields[f"hosts with {group}"] = [row for row in rows if row["max"] >= MIN_PRINTED_RATE]
+    fields["phase_ms"] = [{"phase": name} | row for name, row in fields["phase_ms"].items()]
+    stalls = sorted(report["stalls"], key=lambda stall: -float(stall["gap_ms"]))
+    fields["longest_stalls"] = [stall | {"start_time": f"{stall['start_time']:.3f}"}
+                                for stall in stalls[:PRINTED_STALL_COUNT]]
+    for name, group in fields.pop("host_groups").items():
+        fields |= {f"{name}: {part}": group[part]
+                   for part in ("processors", "core_percent", "spread", "last_machines")}
+        fields[f"{name}: rates"] = [row for row in group["rates"] if row["max"] >= MIN_PRINTED_RATE
+                                    and not row["per_second"].startswith("metric.")]
     lines = []
     for name, value in fields.items():
         if not isinstance(value, list):

@@ -19,6 +19,14 @@ json::object DescribePercentiles(const Histogram& histogram) {
           {"max", histogram.GetPercentileMs(100)}};
 }
 
+json::object DescribePhases(const RunTotals& totals) {
+  json::object phases;
+  for (const auto& [name, histogram] : totals.phases) {
+    phases[name] = DescribePercentiles(histogram);
+  }
+  return phases;
+}
+
 json::object DescribeConditions(const RunConditions& conditions) {
   return {{"99_percent_good", conditions.has_enough_good_requests},
           {"p99_gap_within_twice_limit", conditions.is_p99_gap_within_limit},
@@ -173,6 +181,7 @@ json::object BuildReport(const RunResult& result) {
   report["checks"] = DescribeChecks(result, conditions.violation_count);
   report["violation_counts"] = CountViolationsByKind(result);
   report["refusal_ms"] = DescribePercentiles(totals.SumTenants().refusal);
+  report["phase_ms"] = DescribePhases(totals);
   report["server"] = result.server;
   report["load_generator"] = {
       {"send_lag_ms", DescribePercentiles(totals.send_lag)},
@@ -190,6 +199,7 @@ json::object BuildReport(const RunResult& result) {
   report["error_counts"] = DescribeErrorCounts(totals);
   report["check_errors"] = json::value_from(result.check_errors);
   report["tenants"] = DescribeTenants(result);
+  report["stalls"] = json::value_from(result.stalls);
   report["time_series"] = DescribeSeconds(totals.seconds);
   return report;
 }

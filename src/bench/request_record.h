@@ -74,7 +74,10 @@ struct RequestRecord {
   TraceRequest request;
   bool is_streaming = true;
   double send_time_s = 0;
+  double connect_time_s = 0;  // Of the last connection, after its handshake.
+  double header_time_s = 0;   // Of the last response.
   double end_time_s = 0;
+  std::string server_address;  // Of the last connection.
   Outcome outcome = Outcome::kPending;
   // Whether `outcome` is kUnfinished because RunSettings::overrun_s elapsed.
   bool is_cut_off = false;

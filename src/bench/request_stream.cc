@@ -118,10 +118,18 @@ void RequestStream::Connect() {
               "cannot open a socket; above the open-file limit, use --shard");
         }
         if (error) return self->HandleBrokenConnection(error.message());
+        self->RecordConnection();
         self->connection_.WriteRequest(
             self->http_request_,
             [self](ErrorCode write_error) { self->HandleWrite(write_error); });
       });
+}
+
+void RequestStream::RecordConnection() {
+  const auto& endpoints = deployment_.servers[server_index_].endpoints;
+  record_.server_address =
+      endpoints[connection_.address_index()].address().to_string();
+  record_.connect_time_s = ToSeconds(Clock::now() - start_time_);
 }
 
 void RequestStream::HandleWrite(ErrorCode /*error*/) {
@@ -202,6 +210,7 @@ void RequestStream::HandleRead(ErrorCode read_error) {
 
 void RequestStream::HandleHeader() {
   min_read_timeout_ = {};
+  record_.header_time_s = ToSeconds(last_activity_time_ - start_time_);
   const auto& response = http_parser_->get();
   record_.http_status = static_cast<int>(response.result_int());
   if (int seconds = 0; absl::SimpleAtoi(

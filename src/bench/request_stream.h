@@ -54,6 +54,7 @@ class RequestStream : public std::enable_shared_from_this<RequestStream> {
 
   ClientRequest BuildRequest() const;
   void Connect();
+  void RecordConnection();
   void HandleWrite(ErrorCode error);
   void Read();
   ErrorCode ParseHttp(ErrorCode read_error);

@@ -242,9 +242,11 @@ class Run {
     result_.totals = SummarizeRecords(output_.records, window_,
                                       options_.settings.gap_limit_ms / 1e3);
     result_.violations.clear();
+    result_.stalls.clear();
     std::set<std::string> errors;
     for (const RequestRecord& record : output_.records) {
       ListViolation(record, result_);
+      ListStalls(record, result_);
       if (!record.error.empty() && errors.size() < kMaxListedCount) {
         errors.insert(record.error);
       }

@@ -12,6 +12,7 @@ namespace moeserve::bench {
 namespace {
 
 constexpr size_t kMaxListedViolationCount = 10;
+constexpr size_t kMaxListedStallCount = 10'000;
 
 template <typename Function>
 void ForEachUsageField(Function function) {
@@ -52,6 +53,11 @@ void ListViolation(const RequestRecord& record, RunResult& result) {
       record.request.tenant, record.request.seed, record.violation));
 }
 
+void ListStalls(const RequestRecord& record, RunResult& result) {
+  if (result.stalls.size() >= kMaxListedStallCount) return;
+  Append(result.stalls, FindStalls(record, result.settings.start_time));
+}
+
 std::string FormatRunResult(const RunResult& result) {
   return json::serialize(json::value_from(result)) + "\n";
 }
@@ -85,6 +91,7 @@ absl::StatusOr<RunResult> MergeRunResults(std::vector<RunResult> shards) {
     Append(merged.violations, shard.violations);
     Append(merged.errors, shard.errors);
     Append(merged.check_errors, shard.check_errors);
+    Append(merged.stalls, shard.stalls);
     Append(merged.unverified_streams, shard.unverified_streams);
     MergeReadings(merged.usage_before, shard.usage_before, false);
     MergeReadings(merged.usage_after, shard.usage_after, true);

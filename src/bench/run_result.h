@@ -41,6 +41,7 @@ struct RunResult {
   std::vector<std::string> violations;    // The first few.
   std::vector<std::string> errors;        // The first few distinct ones.
   std::vector<std::string> check_errors;  // Why bills could not be checked.
+  std::vector<Stall> stalls;              // Those of the first requests.
   std::vector<StreamSample> unverified_streams;  // For the merge to verify.
   // The tenants' /v1/usage totals. Empty if they were not read.
   std::vector<Usage> usage_before;
@@ -52,11 +53,14 @@ struct RunResult {
 BOOST_DESCRIBE_STRUCT(RunResult, (),
                       (settings, shard_indexes, server_cores, was_stopped_early,
                        totals, client_cpu_seconds, violations, errors,
-                       check_errors, unverified_streams, usage_before,
+                       check_errors, stalls, unverified_streams, usage_before,
                        usage_after, executed_call_count, server))
 
 // Describes the violation of `record`, if any, unless `result` lists enough.
 void ListViolation(const RequestRecord& record, RunResult& result);
+
+// Adds the stalls of `record`, unless `result` lists enough.
+void ListStalls(const RequestRecord& record, RunResult& result);
 
 std::string FormatRunResult(const RunResult& result);
 absl::StatusOr<RunResult> ParseRunResult(std::string_view text);

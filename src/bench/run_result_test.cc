@@ -60,6 +60,47 @@ TEST(RunResultTest, GoodputCountsOnlyGoodRequestsThatArriveInTheWindow) {
               testing::ContainsRegex("misses +first_token 1\n"));
 }
 
+TEST(RunResultTest, ListsStallsWithTheirTimeAndTokenIndex) {
+  RequestRecord record = BuildRecord(20, 0.5, 0.25, 3);
+  record.server_address = "10.0.0.1";
+  record.token_times_s.back() += 0.5;
+  record.request.max_tokens = 4;
+  record.end_time_s = 23.5;
+  RunResult result{.settings = {.start_time = 1000}};
+
+  ListStalls(record, result);
+  ListStalls(BuildRecord(20, 2, 0.5), result);
+
+  const json::object report = BuildReport(result);
+  ASSERT_EQ(GetJsonArray(report, "/stalls").size(), 2);
+  EXPECT_EQ(GetJsonString(report, "/stalls/0/request_id"), "cmpl-1");
+  EXPECT_EQ(GetJsonString(report, "/stalls/0/server_address"), "10.0.0.1");
+  EXPECT_EQ(GetJsonNumber(report, "/stalls/0/start_time"), 1020.75);
+  EXPECT_EQ(GetJsonNumber(report, "/stalls/0/token_index"), 2);
+  EXPECT_EQ(GetJsonNumber(report, "/stalls/0/gap_ms"), 750);
+  EXPECT_EQ(GetJsonNumber(report, "/stalls/1/token_index"), 3);
+  EXPECT_EQ(GetJsonNumber(report, "/stalls/1/gap_ms"), 2000);
+}
+
+TEST(RunResultTest, ReportsThePhasesOfStreamsWithoutAResume) {
+  RequestRecord record = BuildRecord(20, 0.5, 0.04, 12);
+  record.connect_time_s = 20.01;
+  record.header_time_s = 20.2;
+  record.end_time_s += 0.07;
+  RequestRecord resumed_record = BuildRecord(20, 5, 1);
+  resumed_record.resume_count = 1;
+
+  const json::object report = BuildReport(Summarize({record, resumed_record}));
+
+  const std::map<std::string, double> expected_ms = {
+      {"connect", 10},      {"header", 190},       {"first_token", 300},
+      {"second_token", 40}, {"other_tokens", 400}, {"terminal_event", 70}};
+  for (const auto& [phase, ms] : expected_ms) {
+    EXPECT_NEAR(GetJsonNumber(report, "/phase_ms/" + phase + "/max"), ms,
+                ms / 100);
+  }
+}
+
 TEST(RunResultTest, NeedsNinetyNinePercentGood) {
   EXPECT_TRUE(Evaluate({{990, 10}}).AreAllMet());
   EXPECT_FALSE(Evaluate({{989, 11}}).AreAllMet());

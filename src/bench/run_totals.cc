@@ -23,6 +23,14 @@ bool HasServerGaps(const RequestRecord& record) {
   return record.is_streaming && record.request.read_delay_ms == 0;
 }
 
+// Returns the length of the gap that no token ended, or 0 if there is none.
+double GetOpenGapSeconds(const RequestRecord& record) {
+  const std::vector<double>& times = record.token_times_s;
+  return !times.empty() && std::ssize(times) < record.request.max_tokens
+             ? record.end_time_s - times.back()
+             : 0;
+}
+
 // Replaces each number after the first colon by N, which keeps an HTTP status.
 std::string MaskNumbers(std::string_view error) {
   std::string masked;
@@ -81,6 +89,21 @@ void AddMeasuredRequest(const RequestRecord& record, Verdict verdict,
   }
 }
 
+void AddPhases(const RequestRecord& record,
+               std::map<std::string, Histogram>& phases) {
+  const std::vector<double>& times = record.token_times_s;
+  if (record.outcome != Outcome::kCompleted || record.resume_count > 0 ||
+      !HasServerGaps(record) || times.size() < 2) {
+    return;
+  }
+  phases["connect"].Record(record.connect_time_s - record.send_time_s);
+  phases["header"].Record(record.header_time_s - record.connect_time_s);
+  phases["first_token"].Record(times[0] - record.header_time_s);
+  phases["second_token"].Record(times[1] - times[0]);
+  phases["other_tokens"].Record(times.back() - times[1]);
+  phases["terminal_event"].Record(record.end_time_s - times.back());
+}
+
 void AddToTimeSeries(const RequestRecord& record, Verdict verdict,
                      Window window, RunTotals& totals) {
   SecondTotals& arrival = GetOrAppend(totals.seconds, record.request.arrival_s);
@@ -106,12 +129,9 @@ void AddToTimeSeries(const RequestRecord& record, Verdict verdict,
       GetOrAppend(totals.seconds, times[i]).gap.Record(times[i] - times[i - 1]);
     }
   }
-  // A stall that no token ended.
-  if (!times.empty() && HasServerGaps(record) &&
-      std::ssize(times) < record.request.max_tokens &&
-      record.end_time_s - times.back() > kMaxGapSeconds) {
+  if (HasServerGaps(record) && GetOpenGapSeconds(record) > kMaxGapSeconds) {
     GetOrAppend(totals.seconds, record.end_time_s)
-        .gap.Record(record.end_time_s - times.back());
+        .gap.Record(GetOpenGapSeconds(record));
   }
   // Tokens that had no event of their own.
   add_tokens(record.end_time_s,
@@ -146,6 +166,27 @@ RequestTotals RunTotals::SumTenants(size_t first_tenant,
   return sum;
 }
 
+std::vector<Stall> FindStalls(const RequestRecord& record, double start_time) {
+  std::vector<Stall> stalls;
+  if (!HasServerGaps(record)) return stalls;
+  const std::vector<double>& times = record.token_times_s;
+  for (int64_t index = 1; index <= std::ssize(times); ++index) {
+    const double gap_s = index < std::ssize(times)
+                             ? times[index] - times[index - 1]
+                             : GetOpenGapSeconds(record);
+    if (gap_s <= kMaxGapSeconds) continue;
+    stalls.push_back({.request_id = record.id,
+                      .server_address = record.server_address,
+                      .start_time = start_time + times[index - 1],
+                      .gap_ms = gap_s * 1e3,
+                      .token_index = index,
+                      .prompt_tokens = std::ssize(record.request.prompt),
+                      .max_tokens = record.request.max_tokens,
+                      .resume_count = record.resume_count});
+  }
+  return stalls;
+}
+
 void AddCheckResults(const RequestRecord& record, RunTotals& totals) {
   totals.verified_request_count += record.is_verified;
   totals.verified_token_count += record.is_verified ? record.tokens.size() : 0;
@@ -161,6 +202,7 @@ RunTotals SummarizeRecords(const std::vector<RequestRecord>& records,
     TenantTotals& tenant = GetOrAppend(totals.tenants, record.request.tenant);
     if (window.Contains(record.request.arrival_s)) {
       AddMeasuredRequest(record, verdict, tenant.measured);
+      AddPhases(record, totals.phases);
     }
     if (record.usage) AddTotals(tenant.billed, *record.usage);
     tenant.unaccounted_count += record.id.empty() && (record.http_status == 0 ||

@@ -96,15 +96,36 @@ struct RunTotals {
   std::map<std::string, int64_t> violation_counts;  // By kind.
   std::map<std::string, int64_t> error_counts;  // By message, without numbers.
   Histogram send_lag;  // From the scheduled arrival to the connection attempt.
+  // By name, of the measured streams that completed on their first connection.
+  std::map<std::string, Histogram> phases;
 };
 BOOST_DESCRIBE_STRUCT(RunTotals, (),
                       (tenants, seconds, window_token_count,
                        window_good_token_count, received_token_count,
                        verified_token_count, verified_request_count,
-                       resume_count, violation_counts, error_counts, send_lag))
+                       resume_count, violation_counts, error_counts, send_lag,
+                       phases))
 
 RunTotals SummarizeRecords(const std::vector<RequestRecord>& records,
                            Window window, double mean_gap_limit_s);
+
+// A gap over kMaxGapSeconds.
+struct Stall {
+  std::string request_id;
+  std::string server_address;  // Of the request's last connection.
+  double start_time = 0;       // Unix seconds.
+  double gap_ms = 0;
+  int64_t token_index = 0;  // Of the awaited token, which may not have arrived.
+  int64_t prompt_tokens = 0;
+  int64_t max_tokens = 0;
+  int resume_count = 0;  // Of the whole request.
+};
+BOOST_DESCRIBE_STRUCT(Stall, (),
+                      (request_id, server_address, start_time, gap_ms,
+                       token_index, prompt_tokens, max_tokens, resume_count))
+
+// `start_time` is that of the run, in Unix seconds.
+std::vector<Stall> FindStalls(const RequestRecord& record, double start_time);
 
 // Counts the verification and the violation of `record`, if any.
 void AddCheckResults(const RequestRecord& record, RunTotals& totals);

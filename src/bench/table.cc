@@ -80,7 +80,8 @@ void AppendMembers(const json::object& object, size_t indent,
                    std::string& text) {
   for (const auto& [key, value] : object) {
     const std::string name(key);
-    if (name == "time_series" || name == "reports") continue;
+    if (name == "time_series" || name == "stalls" || name == "reports")
+      continue;
     if (value.is_array()) {
       if (value.get_array().empty()) continue;
       AppendArray(name, value.get_array(), indent, text);

@@ -48,11 +48,11 @@ class Runner:
                                    *BENCH_FLAGS, *bench_flags)
                 for index, host in enumerate(self.load_hosts)]
 
-    def merge_load(self, seed):
+    def merge_load(self, seed, *flags):
         """Returns the exit code and the report."""
         report_file = self.directory / "report.json"
         result = subprocess.run([*self.command, "merge", f"--seed={seed}", "--server-cores=16",
-                                 f"--json-file={report_file}", self.directory / "output"])
+                                 f"--json-file={report_file}", *flags, self.directory / "output"])
         return result.returncode, json.loads(report_file.read_text())
 
 
@@ -67,6 +67,18 @@ def wait_for_shards(shards, expected_exit_code=0):
         assert shard.returncode == expected_exit_code, output
 
 
+def check_time_breakdown(report):
+    workers = report["host_groups"]["ledger+orchestrator+expert-host"]
+    assert workers["core_percent"].keys() >= {"attention", "experts", "roles_in_kernel"}
+    assert {machine["host"] for machine in workers["last_machines"]} == {"10.9.0.2", "10.9.0.3"}
+    assert max(machine.get("decode_call_ms", 0) for machine in workers["machines"]) > 0
+    assert min(report["gap_parts_ms"][name] for name in ("attention", "network", "total")) > 0
+    assert report["phase_ms"]["connect"]["p50"] > 0
+    counters = {row["name"]: row["whole_load"] for row in report["counters"]}
+    assert counters["metric.gateway_finished_requests.completed"] > 0
+    assert counters["protocol.TcpExt.TCPTimeouts"] > 0
+
+
 @pytest.fixture(scope="module")
 def runner():
     with (create_temporary_directory() as directory, enter_private_network(CLIENT_ADDRESS),
@@ -79,6 +91,7 @@ def runner():
         subprocess.run([*runner.command, "pack", BINARY], check=True)
         subprocess.run([*runner.command, "plan", *PLAN_FLAGS], check=True)
         runner.start_servers("start")
+        runner.run_on_hosts(runner.servers[:3], "create-tenants", "--tenants=5")
         runner.run_on_hosts(runner.load_hosts, "prepare-load", "--tenants=5")
         yield runner
 
@@ -113,6 +126,10 @@ def test_load_outlasts_a_silent_gateway_host_and_is_verified_in_the_merge(runner
     assert report["sampled_hosts"] == "4 of 4"
     assert report["hosts"]["10.9.0.2"]["network.eth0.sent_packets"] > 0
     assert min(report["budget_us_per_token"][name] for name in ("attention", "experts")) > 0
+    check_time_breakdown(report)
+
+    exit_code, report = runner.merge_load(7, "--skip-verification")
+    assert (exit_code, report["checks"]["tokens_verified"]) == (1, 0)
 
     shard_file = runner.directory / "output/load-7-1.json.gz"
     shard = json.loads(gzip.decompress(shard_file.read_bytes()))
