@@ -9,8 +9,7 @@
 
 namespace moeserve::ledger_member {
 
-// The settings of Patroni and PostgreSQL; docs/replication.md gives the
-// reasons.
+// The settings of Patroni and PostgreSQL; see docs/replication.md.
 
 // Returns the settings that Patroni reads from etcd: `stored`, with those that
 // the election rule needs. Keeps the stored parameters of PostgreSQL.

@@ -1,5 +1,5 @@
 // Runs the real control plane against a simulated cluster. See
-// docs/placement.md for the meaning of the counters.
+// journal/design/manual.md for the meaning of the counters.
 
 #include <benchmark/benchmark.h>
 #include <spdlog/spdlog.h>

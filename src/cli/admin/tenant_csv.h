@@ -17,7 +17,7 @@ struct TenantCsvOptions {
   std::optional<char> decimal_separator;
 };
 
-// Parses a table of tenants as spreadsheets save it; see docs/ledger.md. The
+// Parses a table of tenants as spreadsheets save it; see docs/tenants.md. The
 // results are valid and have distinct names. An error names the row.
 absl::StatusOr<std::vector<TenantUpdate>> ParseTenantCsv(
     const std::string& text, const TenantCsvOptions& options);
