@@ -70,3 +70,17 @@ neither the search nor the lease was changed. Streams of a gateway on the lost h
 The load generator was the weak part. It repeated a refused resume every 200 ms: 11,057 attempts at 100 requests/s, and a p99 send
 lag of 124 ms. With a doubling backoff it made 2,319 at 250 requests/s, with a lag of 18 ms. The price is that a stream may resume
 up to 10 s after the ledger is back.
+
+## Creating 400 tenants
+
+On the full-size cluster, eleven load hosts each sent a `PUT` and a `POST` for 400 tenants, and took over 90 s. Every write of a tenant or key
+updates the one row of `tenant_version`, and holds its lock until a standby has confirmed the commit. So the cluster makes one such write at a time,
+however many gateways it has. On namespace hosts that shared two busy cores, 1, 8 and 32 clients made 41, 63 and 70 writes a second. At that rate the 8,800 writes take 126 s.
+I did not measure the rate on the VMs.
+
+The product is unchanged. The lock orders the log of changes that gateways poll, one write takes 25 ms, and `moeserve tenant import` exists for many tenants.
+An import chooses the keys, though, and the runner cannot copy them between hosts. So every host derives them from the admin key, and
+`create-tenants` inserts their hashes in one transaction, in 0.9 s with the start of Python. The price is that the runner names the columns of two tables; its test covers them.
+
+The other waits are short: 2 s for `start`, 1 s for the `standard` model, and 13 s until the ledger's standbys have caught up. `merge` takes under a second for two
+small shards, apart from its comparison with the reference, which `--skip-verification` omits for a first look.
