@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from faults import time_checks
+from faults import cap_checks, time_checks
 from faults.history import FaultLog, Request
 from faults.quota_checks import StreamQuotaCheck
 from faults.time_bounds import TimeBounds
@@ -161,6 +161,27 @@ def test_refusal_needs_a_cause_and_is_prompt(seconds, node, expected_rules):
     refusal = make_exchange("post", 100, status=503, header_time=100 + seconds)
     assert find_violated_rules(
         refusal, faults=[make_fault(node, "freeze", 99, 110)]) == expected_rules
+
+
+@pytest.mark.parametrize("seconds, expected_rules", [(10.9, []),
+                                                     (11.1, ["refusal without ledger"])])
+def test_refusal_may_wait_for_the_failover_of_a_replicated_ledger(seconds, expected_rules):
+    bounds = TimeBounds(FaultLog([make_fault("postgres", "freeze", 99, 120)]), is_replicated=True)
+    request = make_request(make_exchange("post", 100, status=503, header_time=100 + seconds))
+    assert [rule for rule, _ in time_checks.check_request_times(bounds, request)] == expected_rules
+
+
+@pytest.mark.parametrize("start_time, faults, expected_rules", [
+    (102.9, [], []),
+    (103.1, [], ["unexpected_status"]),
+    (110, [make_fault("gateway-0", "partition", 99, 111)], []),
+    (110, [make_fault("gateway-1", "partition", 99, 111)], ["unexpected_status"]),
+    (110, [make_fault("gateway-0", "partition", 104, 111)], ["unexpected_status"])])
+def test_new_key_is_refused_only_until_its_gateway_reaches_the_ledger(start_time, faults,
+                                                                      expected_rules):
+    request = make_request(make_exchange("post", start_time, status=401))
+    assert [rule for rule, _ in cap_checks.check_statuses(
+        {"start_time": 100}, request, FaultLog(faults))] == expected_rules
 
 
 def test_catches_late_acceptance_without_a_ledger():

@@ -19,6 +19,17 @@ def count_largest_delivery(request):
                 for row in request.rows], default=0)
 
 
+def check_statuses(tenant, request, fault_log):
+    """A gateway may answer 401 only until it can have read the new tenant's key."""
+    for response in request.attempts:
+        may_lack_key = not fault_log.is_known or (
+            response.start_time
+            < fault_log.find_ledger_contact_time(response, tenant["start_time"]))
+        if not (response.status in (None, *stream_checks.EXPECTED_STATUSES[response.kind])
+                or response.status == 401 and may_lack_key):
+            yield "unexpected_status", f"got {response.status}: {response.content}"
+
+
 def check_request(request, fault_log):
     if request.request_id and not request.row:
         yield "lost_request", f"the ledger has no row {request.request_id}"
@@ -40,6 +51,7 @@ def list_requests(tenant):
 def check_tenant(tenant, fault_log):
     requests = list_requests(tenant)
     for request in requests:
+        yield from check_statuses(tenant, request, fault_log)
         yield from check_request(request, fault_log)
     yield from check_cap(tenant, requests, max(map(count_largest_delivery, requests)), fault_log)
 

@@ -35,8 +35,8 @@ class Checker:
     def __init__(self, run, has_time_bounds=False):
         self._run = run
         self._fault_log = FaultLog(run["faults"])
-        self._bounds = (TimeBounds(self._fault_log, run["overloaded_seconds"]) if has_time_bounds
-                        else None)
+        self._bounds = (TimeBounds(self._fault_log, run["overloaded_seconds"], run["is_replicated"])
+                        if has_time_bounds else None)
         self._prefix_check = PrefixCacheCheck()
         self._usage_delay_check = ledger_checks.UsageDelayCheck()
         self._stream_quota_check = quota_checks.StreamQuotaCheck(self._fault_log)
@@ -110,6 +110,7 @@ class Checker:
         self.counts["highest percent of KV memory"] = max(
             [100 * resident_bytes // budget_bytes
              for _, resident_bytes, budget_bytes in run["kv_samples"] if budget_bytes], default=0)
+        self.counts.update(run["kv_counters"])
         self._add_violations(ledger_checks.check_usage(run))
         self._add_violations(self._usage_delay_check.check(run["usage_samples"]))
         self._add_violations(node_checks.check_nodes(run))

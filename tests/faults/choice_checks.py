@@ -3,7 +3,7 @@
 import itertools
 
 from faults import stream_checks
-from faults.cap_checks import check_cap, is_cap_error, list_requests
+from faults.cap_checks import check_cap, check_statuses, is_cap_error, list_requests
 from faults.delivery_bounds import count_proven_tokens
 from faults.ledger_checks import get_cached_tokens
 from harness.choices import get_text, join_choices, list_stream_order
@@ -133,9 +133,6 @@ def check_request(request, fault_log):
     if request.idempotency_key and len(request.rows) > 1:
         yield "duplicate_request", f"one Idempotency-Key has the rows {request.rows}"
     for response in request.attempts:
-        # A gateway may not know the new tenant's key yet.
-        if response.status not in (None, 401, *stream_checks.EXPECTED_STATUSES[response.kind]):
-            yield "unexpected_status", f"got {response.status}: {response.content}"
         if response.is_successful:
             yield from check_ending(request, response)
     yield from check_events(request)
@@ -153,7 +150,8 @@ def check_choice_tenants(tenants, fault_log):
     for tenant in tenants:
         requests = list_requests(tenant)
         for request in requests:
-            for rule, message in check_request(request, fault_log):
+            for rule, message in itertools.chain(check_statuses(tenant, request, fault_log),
+                                                 check_request(request, fault_log)):
                 yield rule, f"request {request.index} with choices ({request.behavior}): {message}"
         yield from check_cap(tenant, requests, max(map(count_largest_delivery, requests)),
                              fault_log)

@@ -117,15 +117,20 @@ class FaultLog:
         return [fault for fault in self.find_faults(response.start_time, end_time, 1)
                 if f"gateway-{response.gateway}" in fault["nodes"]]
 
+    def find_ledger_contact_time(self, response, start_time):
+        """Returns by when the response's gateway must have reached the ledger after start_time."""
+        end_time = start_time + SETTLEMENT_SECONDS
+        for fault in sorted(self.faults, key=lambda fault: fault["start_time"]):
+            if fault["start_time"] <= end_time and affects_ledger(
+                    fault, f"gateway-{response.gateway}"):
+                end_time = max(end_time, fault["end_time"] + LEDGER_RECOVERY_SECONDS)
+        return end_time
+
     def may_lose_undo(self, response):
         """Whether the response's gateway may have lost its spool before it reached the ledger.
 
         It then cannot undo the commit of a request that it refused. This excuses no bill.
         """
-        end_time = response.end_time + SETTLEMENT_SECONDS
-        for fault in sorted(self.faults, key=lambda fault: fault["start_time"]):
-            if fault["start_time"] <= end_time and affects_ledger(
-                    fault, f"gateway-{response.gateway}"):
-                end_time = max(end_time, fault["end_time"] + LEDGER_RECOVERY_SECONDS)
+        end_time = self.find_ledger_contact_time(response, response.end_time)
         return not self.is_known or any(fault["kind"] == "empty_disk"
                                         for fault in self.find_gateway_faults(response, end_time))

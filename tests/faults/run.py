@@ -141,7 +141,7 @@ def record_run(arguments, cluster, nodes, inject_faults):
         wait_until(lambda: sum(node.is_powered for node in nodes if node.role == "orchestrator")
                    == INITIAL_WORKER_COUNT, "the stop of the idle workers")
     run |= {"session_release_seconds": session_release_seconds,
-            "idle_timeout": arguments.idle_timeout,
+            "idle_timeout": arguments.idle_timeout, "is_replicated": arguments.deployment,
             "release_time": wait_for_idle_release(cluster, arguments.idle_timeout),
             "logged_secrets": list(find_logged_secrets(cluster, api_keys)),
             "worker_stop_count": sum(node.power_off_count for node in nodes

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import collections
 import json
 import random
 import re
@@ -11,6 +12,13 @@ from faults.exchange import Exchange
 SAMPLE_INTERVAL_SECONDS = 0.25
 KV_METRICS = [f"moeserve_orchestrator_kv_{name}_bytes"
               for name in ("reserved", "resident", "budget")]
+KV_COUNTERS = ["fetched_tokens", "failed_fetches", "preempted_sessions"]
+
+
+def read_counter(content, name):
+    """Returns 0 if the release lacks the counter."""
+    match = re.search(rf"^{name}\S* (\S+)$", content, re.MULTILINE)
+    return int(float(match[1])) if match else 0
 
 
 class Sampler:
@@ -18,13 +26,16 @@ class Sampler:
 
     leaders        (time, address) of the leading controller
     kv_samples     KV_METRICS of an orchestrator, if cluster.json has `processes`
+    kv_counters    the increase of each of KV_COUNTERS between samples, over all orchestrators
     usage_samples  (tenant, time at which the query was sent, billed expert calls)
     """
 
     def __init__(self, cluster, api_keys):
         self._cluster = cluster
         self._api_keys = api_keys
-        self._samples = {"leaders": [], "kv_samples": [], "usage_samples": []}
+        self._samples = {"leaders": [], "kv_samples": [], "usage_samples": [],
+                         "kv_counters": collections.Counter()}
+        self._last_counter_values = {}
 
     async def run(self, is_finished):
         orchestrators = [process for process in self._cluster.get("processes", [])
@@ -59,6 +70,11 @@ class Sampler:
             self._samples["kv_samples"].append(
                 [int(float(re.search(rf"^{name}\S* (\S+)$", log["content"], re.MULTILINE)[1]))
                  for name in KV_METRICS])
+            for name in KV_COUNTERS:
+                value = read_counter(log["content"], f"moeserve_orchestrator_{name}_total")
+                last_value = self._last_counter_values.get((process["name"], name), 0)
+                self._last_counter_values[process["name"], name] = value
+                self._samples["kv_counters"][name.replace("_", " ")] += max(0, value - last_value)
 
     async def _sample_usage(self, tenant):
         log, usage = await self._get_json(self._api_keys[tenant], "/v1/usage")

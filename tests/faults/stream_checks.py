@@ -5,6 +5,8 @@ from faults.history import get_choice_text
 from faults.workload import TENANT_LIMITS, UNLIMITED
 
 MAX_RETRY_AFTER_SECONDS = 60
+# The text with which the model of --imported starts its calls. It is withheld like a stop string.
+TEXT_MARKER = "<tool_call>"
 EXPECTED_STATUSES = {"post": (200, 409, 429, 503), "resume": (200, 409, 429, 503),
                      "cancel": (200, 503), "lookup": (200, 503), "foreign_call": (404, 503)}
 
@@ -61,13 +63,20 @@ def check_tokens(request):
         yield "wrong_text", f"expected {reference['text']!r}; got {text!r}"
 
 
-def is_cut_inside_stop_string(request, text, token_count):
-    """Whether text is exactly that of token_count tokens, which begin the final stop string."""
+def list_delimiters(request):
+    """Returns the strings whose prefixes are withheld."""
+    return request.body.get("stop", []) + [TEXT_MARKER] * ("tools" in request.body)
+
+
+def is_cut_inside_delimiter(request, text, token_count):
+    """Whether text is exactly that of token_count tokens, which begin what ends the content."""
     reference = request.reference
-    return (reference["finish_reason"] == "stop" and token_count < len(reference["token_ids"])
+    delimiters = [delimiter for delimiter in list_delimiters(request)
+                  if delimiter == TEXT_MARKER or reference["finish_reason"] == "stop"]
+    return (token_count < len(reference["token_ids"])
             and text == b"".join(reference["token_bytes"][:token_count]).decode(errors="replace")
-            and any((reference["text"] + stop[:-1]).startswith(text)
-                    for stop in request.body.get("stop", [])))
+            and any(((reference["content"] or "") + delimiter[:-1]).startswith(text)
+                    for delimiter in delimiters))
 
 
 def check_repeated_output(request):
@@ -83,7 +92,7 @@ def check_repeated_output(request):
         length = len(choice["text"]) if token_count < len(reference["token_ids"]) else None
         if choice["text"] != reference["text"][:length] and not (
                 response.finish_reason == "cancelled"
-                and is_cut_inside_stop_string(request, choice["text"], token_count)):
+                and is_cut_inside_delimiter(request, choice["text"], token_count)):
             yield "wrong_text", f"expected {reference['text']!r}; got {choice}"
 
 
@@ -95,7 +104,7 @@ def check_withheld_text(request):
         may_be_cancelled = response.finish_reason == "cancelled" or (
             is_cancelled and response.ending != "complete" and not response.finish_reason)
         if texts and not (may_be_cancelled and len(texts) == 1 and texts[0] and any(
-                stop[:-1].startswith(texts[0]) for stop in request.body.get("stop", []))):
+                delimiter[:-1].startswith(texts[0]) for delimiter in list_delimiters(request))):
             yield "wrong_text", f"no cancel explains the deltas without a position {texts}"
         if response.chunks and response.chunks[-1].get("has_whole_output"):
             whole_text = response.chunks[-1]["choices"][0]["text"]

@@ -15,6 +15,8 @@ ELECTION_LIMIT_SECONDS = 5
 KEEP_ALIVE_LIMIT_SECONDS = 2 + GAP_LIMIT_SECONDS
 # The gateway's --ledger-timeout, which starts after an admission of at most 1 s.
 REFUSAL_LIMIT_SECONDS = 6
+# That timeout doubles while a host of a replicated ledger answers.
+REPLICATED_REFUSAL_LIMIT_SECONDS = 11
 # GET /admin/status reports counters that are up to this old.
 HEARTBEAT_SECONDS = 0.25
 # A fault counts as active for this long after its end, while nodes reconnect.
@@ -32,8 +34,10 @@ def interrupts_stream(fault, response):
 class TimeBounds:
     """`maximums` has the longest time that was seen for each rule."""
 
-    def __init__(self, fault_log, overloaded_seconds=()):
+    def __init__(self, fault_log, overloaded_seconds=(), is_replicated=False):
         self.fault_log = fault_log
+        self.refusal_limit_seconds = (REPLICATED_REFUSAL_LIMIT_SECONDS if is_replicated
+                                      else REFUSAL_LIMIT_SECONDS)
         self._overloaded_seconds = set(overloaded_seconds)
         self.maximums = collections.defaultdict(float)
 

@@ -133,7 +133,7 @@ def check_status_wait(bounds, request, response):
     elif response.status != 200 and {fault["role"] for fault in faults} <= {"controller",
                                                                             "postgres"}:
         yield from bounds.check_bound("refusal without ledger", end_time - start_time,
-                                      REFUSAL_LIMIT_SECONDS, faults)
+                                      bounds.refusal_limit_seconds, faults)
     else:
         yield from bounds.check_bound("status without ledger", end_time - start_time,
                                       FAILOVER_LIMIT_SECONDS + REFUSAL_LIMIT_SECONDS, faults)

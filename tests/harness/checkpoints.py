@@ -156,4 +156,4 @@ def import_model_like_presets(checkpoint_directory, model_directory):
     write_checkpoint(checkpoint_directory, config)
     (checkpoint_directory / "tokenizer.json").write_text(json.dumps(make_tokenizer(8192)))
     run_moeserve("model", "import", checkpoint_directory, "--model-dir", model_directory,
-                 "--chat-format=chatml")
+                 "--chat-format=qwen3")

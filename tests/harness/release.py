@@ -14,6 +14,7 @@ from pathlib import Path
 
 from harness.client import Client
 from harness.cluster import Cluster
+from harness.constraints import PERSON_SCHEMA, make_format_fields, make_tools
 from harness.load import (NO_ADMISSION_LIMITS, freeze_processes, kill_processes, wait_for_record,
                           wait_for_status)
 from harness.program import wait_until
@@ -24,6 +25,12 @@ BODY = {"prompt": "Grüße aus Köln. " * 12, "max_tokens": 6, "seed": 1, "ignor
 LONG_BODY = BODY | {"max_tokens": 2000}
 CHAT_BODY = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 4, "seed": 2,
              "logprobs": True, "top_logprobs": 2, "stop": ["xyz"], "top_k": 50, "top_p": 0.9}
+CONSTRAINED_BODY = {"messages": CHAT_BODY["messages"], "max_tokens": 12, "seed": 3}
+COMPLETED_BODIES = [BODY, BODY | {"logprobs": 1},
+                    {"prompt": "Hi", "max_tokens": 3, "seed": 4, "n": 2, "echo": True,
+                     "prompt_logprobs": 1},
+                    CONSTRAINED_BODY | make_format_fields(PERSON_SCHEMA),
+                    CONSTRAINED_BODY | {"tools": make_tools(), "tool_choice": "required"}]
 IDEMPOTENCY_HEADERS = {"Idempotency-Key": "recorded"}
 
 
@@ -45,8 +52,7 @@ def read_account(client):
 
 def record_ended_requests(client):
     """Returns the events of the completed streams, and the id of a failed request."""
-    streams = [client.open_stream(BODY).read_to_end(),
-               client.open_stream(BODY | {"logprobs": 1}).read_to_end(),
+    streams = [*(client.open_stream(body).read_to_end() for body in COMPLETED_BODIES),
                client.open_stream(CHAT_BODY, IDEMPOTENCY_HEADERS).read_to_end()]
     cancelled = client.open_stream(LONG_BODY).read_tokens(3)
     client.post_json(f"/v1/requests/{cancelled.request_id}/cancel")
