@@ -1,4 +1,4 @@
-"""The rule wrong_text accepts part of a stop string or marker only as the exact text of a cancel."""
+"""The rule wrong_text accepts part of a delimiter only as the exact text of a cancel."""
 
 from types import SimpleNamespace
 
