@@ -24,8 +24,29 @@ absl::Status FetchInParallel(size_t count,
   return RunTasks(pool, static_cast<int>(count), fetch);
 }
 
-absl::Status FetchRequestUsage(const Deployment& deployment, TimePoint deadline,
-                               RequestRecord& record) {
+// A dead gateway bills only its last checkpoint.
+bool MayBillCheckpoint(const RequestRecord& record) {
+  return record.outcome == Outcome::kDisconnected ||
+         record.outcome == Outcome::kError;
+}
+
+// A request can fail before a slow gateway has reported its deliveries: when
+// that gateway's lease expires, or when a resume that superseded it ends first.
+bool IsAwaitingSettlement(const RequestRecord& record,
+                          const json::value& state) {
+  const json::value* is_final = FindJson(state, "/usage_is_final");
+  if (!record.usage || MayBillCheckpoint(record) ||
+      (is_final != nullptr && *is_final == true)) {
+    return false;
+  }
+  return GetJsonString(state, "/error/code") == "gateway_lost" ||
+         record.usage->completion_tokens < std::ssize(record.tokens);
+}
+
+// Returns IsAwaitingSettlement().
+absl::StatusOr<bool> FetchRequestUsage(const Deployment& deployment,
+                                       TimePoint deadline,
+                                       RequestRecord& record) {
   for (;; std::this_thread::sleep_for(kUsagePollInterval)) {
     const auto state =
         deployment.Fetch(http::verb::get, "/v1/requests/" + record.id,
@@ -33,18 +54,18 @@ absl::Status FetchRequestUsage(const Deployment& deployment, TimePoint deadline,
     if (absl::IsNotFound(state.status())) {
       record.AddViolation(ViolationKind::kLostRequest,
                           "the request was accepted, but is not recorded");
-      return absl::OkStatus();
+      return false;
     }
     if (state.ok() && GetJsonString(*state, "/status") != "running") {
       const json::value* usage = FindJson(*state, "/usage");
       if (usage != nullptr) record.usage = ParseUsage(*usage);
-      return absl::OkStatus();
+      return IsAwaitingSettlement(record, *state);
     }
     if (Clock::now() < deadline) continue;
-    if (state.ok())
-      record.AddViolation(ViolationKind::kLostRequest,
-                          "the request is still running");
-    return state.status();
+    RETURN_IF_ERROR(state.status());
+    record.AddViolation(ViolationKind::kLostRequest,
+                        "the request is still running");
+    return false;
   }
 }
 
@@ -69,13 +90,11 @@ void CheckUsage(BillingRates rates, RequestRecord& record) {
   const int64_t prompt_length = std::ssize(record.request.prompt);
   const int64_t read_count = std::ssize(record.tokens);
   // A terminal event fixes the count. Without one, more tokens may have been
-  // in flight, and a dead gateway bills only its last checkpoint.
+  // in flight.
   const bool has_terminal_event = record.outcome == Outcome::kCompleted ||
                                   record.outcome == Outcome::kError;
-  const bool may_be_checkpoint = record.outcome == Outcome::kDisconnected ||
-                                 record.outcome == Outcome::kError;
   check_range("completion_tokens", usage.completion_tokens,
-              may_be_checkpoint ? 0 : read_count,
+              MayBillCheckpoint(record) ? 0 : read_count,
               has_terminal_event ? read_count : record.request.max_tokens);
   if (usage.completion_tokens > 0) {
     check_range("prompt_tokens", usage.prompt_tokens, prompt_length,
@@ -97,14 +116,26 @@ absl::Status FetchMissingUsage(const Deployment& deployment,
       unsettled.push_back(&record);
     }
   }
-  return FetchInParallel(unsettled.size(), [&](int index) {
-    if (Clock::now() >= deadline) {
-      return absl::DeadlineExceededError(fmt::format(
-          "--check-timeout expired after {} of {} unfinished requests", index,
-          unsettled.size()));
-    }
-    return FetchRequestUsage(deployment, deadline, *unsettled[index]);
-  });
+  // In rounds, so that a lost gateway's requests delay no other's first read.
+  for (bool is_reread = false;; is_reread = true) {
+    RETURN_IF_ERROR(
+        FetchInParallel(unsettled.size(), [&](int index) -> absl::Status {
+          if (Clock::now() >= deadline) {
+            if (is_reread) return absl::OkStatus();
+            return absl::DeadlineExceededError(fmt::format(
+                "--check-timeout expired after {} of {} unfinished requests",
+                index, unsettled.size()));
+          }
+          ASSIGN_OR_RETURN(
+              const bool is_awaiting_settlement,
+              FetchRequestUsage(deployment, deadline, *unsettled[index]));
+          if (!is_awaiting_settlement) unsettled[index] = nullptr;
+          return absl::OkStatus();
+        }));
+    std::erase(unsettled, nullptr);
+    if (unsettled.empty() || Clock::now() >= deadline) return absl::OkStatus();
+    std::this_thread::sleep_for(kUsagePollInterval);
+  }
 }
 
 absl::StatusOr<std::vector<Usage>> FetchTenantUsage(

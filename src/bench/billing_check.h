@@ -15,7 +15,8 @@ namespace moeserve::bench {
 void CheckUsage(BillingRates rates, RequestRecord& record);
 
 // Asks the servers for the usage of accepted requests that ended without one,
-// waiting until `deadline` for each to leave the `running` state.
+// waiting until `deadline` for each to leave the `running` state, and for the
+// late settlement of a bill that is not final and lacks its gateway's report.
 absl::Status FetchMissingUsage(const Deployment& deployment,
                                std::vector<RequestRecord>& records,
                                TimePoint deadline);

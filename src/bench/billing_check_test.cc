@@ -1,5 +1,10 @@
 #include "bench/billing_check.h"
 
+#include <fmt/format.h>
+
+#include <future>
+
+#include "bench/fake_server_testing.h"
 #include "bench/record_testing.h"
 #include "gmock/gmock.h"
 
@@ -49,6 +54,60 @@ TEST(BillingCheckTest, DetectsMissingUsageAndWrongPromptLength) {
   record.usage.reset();
   CheckUsage({92, 96}, record);
   EXPECT_THAT(record.violation, HasSubstr("no usage"));
+}
+
+// A client that read 10 tokens before the load ended.
+class LateSettlementTest : public testing::Test {
+ protected:
+  void StartFetch() {
+    records_.front().outcome = Outcome::kUnfinished;
+    status_ =
+        std::async(std::launch::async, FetchMissingUsage, std::ref(deployment_),
+                   std::ref(records_), Clock::now() + std::chrono::minutes(1));
+  }
+
+  void ServeRecord(const char* error_code, int token_count, bool is_final) {
+    const std::string body = fmt::format(
+        R"({{"status":"failed","error":{{"code":"{}"}},"usage_is_final":{},)"
+        R"("usage":{{"completion_tokens":{}}}}})",
+        error_code, is_final, token_count);
+    server_.Accept().Send(fmt::format(
+        "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body));
+  }
+
+  int64_t WaitForTokenCount() {
+    EXPECT_EQ(status_.get(), absl::OkStatus());
+    return records_.front().usage->completion_tokens;
+  }
+
+  FakeServer server_;
+  Deployment deployment_{.servers = {server_.GetAddress()},
+                         .tenants = {{"tenant-0", "key"}}};
+  std::vector<RequestRecord> records_{BuildRecord(0, 0.1, 0.01)};
+  std::future<absl::Status> status_;
+};
+
+TEST_F(LateSettlementTest, WaitsForAnOwnerWhoseLeaseHasExpired) {
+  StartFetch();
+  ServeRecord("gateway_lost", 10, /*is_final=*/false);
+  ServeRecord("client_disconnected", 11, /*is_final=*/false);
+
+  EXPECT_EQ(WaitForTokenCount(), 11);
+}
+
+TEST_F(LateSettlementTest, WaitsForASupersededOwner) {
+  StartFetch();
+  ServeRecord("client_disconnected", 7, /*is_final=*/false);
+  ServeRecord("client_disconnected", 10, /*is_final=*/false);
+
+  EXPECT_EQ(WaitForTokenCount(), 10);
+}
+
+TEST_F(LateSettlementTest, KeepsAFinalBillThatIsTooLow) {
+  StartFetch();
+  ServeRecord("gateway_lost", 7, /*is_final=*/true);
+
+  EXPECT_EQ(WaitForTokenCount(), 7);
 }
 
 }  // namespace
