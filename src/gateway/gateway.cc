@@ -352,10 +352,11 @@ void Gateway::ExpireDrainTimeout() {
 void Gateway::ContinueDrain(TimePoint start_time) {
   const TimePoint now = Clock::now();
   if (now >= drain_deadline_) {
+    if (!interruption_time_) interruption_time_ = now;
     responders_->InterruptAll(
         MakeDrainError(),
         /*should_wait_for_ledger=*/ledger_->IsAvailable() &&
-            now < drain_deadline_ + kDrainResponseTimeout);
+            now < *interruption_time_ + kDrainResponseTimeout);
   }
   if (now < start_time + options_.min_drain_time) return;
   if (shared_listener_) shared_listener_->StartClose();
@@ -368,7 +369,8 @@ void Gateway::ContinueDrain(TimePoint start_time) {
       shared_listener_ && server_->connection_count() > 0 &&
       now < std::min(drain_deadline_, last_busy_time_ + kDrainIdleTimeout);
   if ((!is_busy && !is_request_expected && !ledger_->HasPendingWrites()) ||
-      now >= drain_deadline_ + kDrainSettlementTimeout) {
+      (interruption_time_ &&
+       now >= *interruption_time_ + kDrainSettlementTimeout)) {
     runtime_.Stop();
   }
 }

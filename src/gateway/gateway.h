@@ -105,6 +105,8 @@ class Gateway {
   bool has_expert_host_ = false;
   std::optional<PeriodicTimer> drain_timer_;  // Set while draining.
   TimePoint drain_deadline_;
+  // When the drain interrupted its streams; late if the process was paused.
+  std::optional<TimePoint> interruption_time_;
   TimePoint last_busy_time_;  // During the drain.
   absl::Status exit_status_;
   PeriodicTimer gauge_timer_;

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import socket
 import struct
 import subprocess
@@ -14,7 +15,8 @@ from harness.client import Client
 from harness.delayed_link import LOCAL_ADDRESS, TUN_PATH, create_delayed_link
 from harness.deployment import CLIENT_ADDRESS
 from harness.known_issues import check_known_issue, mark_known_issue
-from harness.load import LONG_BODY, freeze_processes, wait_for_health, wait_for_record
+from harness.load import (LONG_BODY, freeze_processes, kill_processes, wait_for_health,
+                          wait_for_record)
 from harness.namespaces import enter_private_network
 from harness.program import wait_until
 
@@ -142,3 +144,24 @@ def test_cancel_ends_the_request_of_a_distant_client_within_1_second(distant_str
     with check_known_issue():
         assert time.monotonic() - start_time < 1
     assert response.parse_json()["status"] == "cancelled"
+
+
+def test_drain_ends_a_stream_with_an_error_after_a_pause_past_its_timeouts(private_network,
+                                                                           start_cluster):
+    """The gateway wakes to a backlog of tokens, whose acknowledgements take a round trip."""
+    if not os.path.exists(TUN_PATH):
+        pytest.skip("the delay needs a TUN device")
+    with create_delayed_link(round_trip_seconds=0.5) as address:
+        cluster = start_cluster(
+            gateways=1, no_restart=True, expert_host_flag=SLOW_CALL_FLAGS,
+            gateway_flag=[f"--shared-listen={LOCAL_ADDRESS}:80", "--drain-timeout=2"])
+        client = cluster.make_client()
+        wait_for_health(client)
+        stream = Client(f"http://{address}", client.api_key).open_stream(LONG_BODY).read_tokens(5)
+        kill_processes(cluster.get_pids("gateway"), signal.SIGTERM)
+        wait_until(lambda: client.request("GET", "/health").status == 503, "the drain")
+
+        with freeze_processes(cluster.get_pids("gateway")):
+            time.sleep(8.5)  # The drain timeout, and the 6 s for settlements.
+
+        assert stream.read_to_end().error["code"] == "gateway_draining"
