@@ -13,6 +13,7 @@ namespace {
 
 // Formatting this many tokens and logprobs takes about 1 ms.
 constexpr int64_t kMaxInlineEntryCount = 4096;
+constexpr Duration kMinSettlementWait = std::chrono::milliseconds(700);
 
 }  // namespace
 
@@ -90,8 +91,7 @@ void BodyResponder::Advance() {
 }
 
 // The exchange is normally held until the settlement, so that the connection's
-// next request sees the bill. A slow ledger must not hold it for long. The
-// first tick can come at once, so the second one ends the wait.
+// next request sees the bill. A slow ledger must not hold it for long.
 void BodyResponder::HandleTick() {
   if (state_ == State::kFlushing) {
     for (size_t index = 0; index < runners().size(); ++index) {
@@ -101,7 +101,7 @@ void BodyResponder::HandleTick() {
     if (HasPendingCancel()) AdvanceUnlessFinished();
   }
   if (state_ == State::kSettling && end_offset_ &&
-      ++settling_tick_count_ == 2) {
+      Clock::now() - settlement_start_time_ >= kMinSettlementWait) {
     ReleaseExchange();
   }
 }
@@ -196,6 +196,7 @@ int BodyResponder::CountDeliveredTokens(size_t runner_index) {
 
 void BodyResponder::SettleRequests(const std::optional<ApiError>& error) {
   state_ = State::kSettling;
+  settlement_start_time_ = Clock::now();
   for (size_t index = 0; index < runners().size(); ++index) {
     if (runners()[index]->is_ending()) continue;
     runners()[index]->Settle(CountDeliveredTokens(index), error);

@@ -37,7 +37,7 @@ class BodyResponder : public Responder {
   std::optional<TaskPool> formatter_;
   std::shared_ptr<Output> formatted_output_;  // Until it is sent.
   State state_ = State::kGenerating;
-  int settling_tick_count_ = 0;
+  TimePoint settlement_start_time_;
   std::optional<uint64_t> end_offset_;      // Of the body, once it is sent.
   std::optional<ApiError> unsent_error_;    // Sent after the settlement.
   std::vector<DeliveryMap> delivery_maps_;  // For each runner.

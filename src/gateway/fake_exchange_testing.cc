@@ -72,6 +72,7 @@ void FakeExchange::EndStream(std::string_view data) {
 }
 
 uint64_t FakeExchange::GetDeliveredOffset() {
+  ++offset_read_count_;
   if (write_count_ <= acknowledgement_limit_) return write_count_ * kWriteSize;
   return acknowledgement_limit_ * kWriteSize + delivered_body_size_;
 }

@@ -38,6 +38,7 @@ class FakeExchange : public HttpExchange {
   // Returns the value at a JSON pointer in the response body.
   boost::json::value GetBodyField(const std::string& pointer) const;
 
+  int offset_read_count() const { return offset_read_count_; }
   bool is_released() const { return is_released_; }
   const HttpResponse& response() const { return response_.value(); }
   bool has_response() const { return response_.has_value(); }
@@ -66,6 +67,7 @@ class FakeExchange : public HttpExchange {
   bool is_connected_ = true;
   bool is_aborting_ = false;
   bool is_released_ = false;
+  int offset_read_count_ = 0;  // Calls of GetDeliveredOffset().
   uint64_t write_count_ = 0;
   uint64_t acknowledgement_limit_ = kNoLimit;
   size_t delivered_body_size_ = 0;

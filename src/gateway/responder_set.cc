@@ -44,8 +44,9 @@ void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
   group.emplace(number, std::move(responder));
   shares_.Acquire(tenant_id, stream_count);
   if (!timer_) {
+    tick_times_.fill(Clock::now());
     timer_.emplace(context_.event_loop, kTickInterval,
-                   [this] { TickNextGroup(); });
+                   [this] { TickDueGroups(); });
   }
 }
 
@@ -81,11 +82,22 @@ void ResponderSet::ReleaseDeliveredSlots(TenantId tenant_id) {
   }
 }
 
-void ResponderSet::TickNextGroup() {
+// On a busy event loop each expiry is late. Those delays must not add up, or a
+// kill would lose the acknowledgements of more than the last second.
+void ResponderSet::TickDueGroups() {
   if (size() == 0) return timer_.reset();
-  for (const auto& [number, responder] : groups_[tick_count_++ % kGroupCount]) {
+  constexpr Duration kDueAge = kGroupCount * kTickInterval - kTickInterval / 2;
+  const TimePoint now = Clock::now();
+  do {
+    TickNextGroup(now);
+  } while (now - tick_times_[tick_count_ % kGroupCount] >= kDueAge);
+}
+
+void ResponderSet::TickNextGroup(TimePoint now) {
+  const size_t index = tick_count_++ % kGroupCount;
+  tick_times_[index] = now;
+  for (const auto& [number, responder] : groups_[index])
     responder->HandleTick();
-  }
   if (tick_count_ % kGroupCount != 0) return;
   for (const auto& [tenant_id, responders] : flushing_responders_) {
     for (Responder* responder : responders) responder->OfferSlotsToResumes();

@@ -49,10 +49,12 @@ class ResponderSet {
   // By arrival number, so that a simulation visits them in a repeatable order.
   using Group = std::map<size_t, std::shared_ptr<Responder>>;
 
-  void TickNextGroup();
+  void TickDueGroups();
+  void TickNextGroup(TimePoint now);
 
   RequestContext& context_;
   std::array<Group, kGroupCount> groups_;
+  std::array<TimePoint, kGroupCount> tick_times_;  // Of each group's last.
   // The responders past their flush timeout. No set is empty.
   absl::flat_hash_map<TenantId, absl::flat_hash_set<Responder*>>
       flushing_responders_;

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "gateway/gateway_fixture_testing.h"
 #include "gateway/request_errors.h"
 #include "gmock/gmock.h"
@@ -81,6 +83,21 @@ TEST_F(StreamTest, BillsOnlyAcknowledgedTokensAfterDisconnect) {
     return client.is_released() && orchestrator_->session_count() == 0;
   });
   ExpectRecord(id_, "failed", CountCalls(4));
+}
+
+TEST_F(StreamTest, LateTickReadsTheAcknowledgementsOfAllOverdueStreams) {
+  std::vector<int> read_counts(7);
+  for (size_t index = 0; index < read_counts.size(); ++index)
+    StartPartialStream(5);
+  std::ranges::transform(clients_, read_counts.begin(),
+                         &FakeExchange::offset_read_count);
+
+  std::this_thread::sleep_for(std::chrono::milliseconds(700));
+  event_loop_.restart();
+  event_loop_.poll();
+
+  for (size_t index = 0; index < read_counts.size(); ++index)
+    EXPECT_GT(clients_[index].offset_read_count(), read_counts[index]) << index;
 }
 
 TEST_F(StreamTest, SettlesRequestWhoseClientLeavesDuringCommit) {
