@@ -39,3 +39,102 @@ A token passes 24 layers in order, and each calls another machine. So the gap is
 |---|---|---|---|---|
 | 24 of them | 2.4 ms | 36 ms | 60 ms | 84 ms |
 | Left of 120 ms for the work and queues of each layer | 4.9 ms | 3.5 ms | 2.5 ms | 1.5 ms |
+
+## The run on 244 machines
+
+Commit eaa8fdac, on 219 eight-core workers, 22 gateway hosts with two processes each, and three ledger hosts: 1,872 cores, all Zen 5. The load rose to 1,550 requests/s in 55 s, and was measured from 75 to 175 s.
+**99.5% of 155,353 requests were good.** It had 27,200 streams, which is 9% under the full size. It is one run at a fixed rate, not a search.
+Order and bills were checked for all streams, and 360 were compared with the reference. The figures are from the [runner's](../../docs/runner.md#the-report) report and samples.
+
+| | Measured | Limit | Ratio |
+|---|---|---|---|
+| Cores for its 305,500 tokens/s | 1,872, or 162 good tokens/s each | 338; 529 with the tunnel's cost of bytes | **5.5**; 3.5 |
+| Of those, in attention and experts | 519 | 338 | 1.5 |
+| Mean gap | 87.6 ms | 53 ms, at the 2.2 ms round trip of the best worker | 1.7 |
+
+### Half of the machines, 90%, and the last
+
+A service's machines never finish, so this compares their means over the window.
+
+| | Median | 90% | Last |
+|---|---|---|---|
+| Workers: a decode call, ms | 3.1 | 3.8 | 6.1 |
+| Workers: mean gap, ms | 88 | 99 | 150 |
+| Workers: steal time | 6% | 20% | 34% |
+| Workers: busy time | 48% | 57% | 70% |
+| Workers: streams | 132 | 182 | 225 |
+| The 20 four-core gateway hosts: mean gap, ms | 87 | 89 | 90 |
+| Those hosts: steal time | 7% | 13% | 15% |
+
+| A request's phase, ms | p50 | p99 |
+|---|---|---|
+| Connection and TLS | 13 | 89 |
+| Until the response's header. The claim in the ledger takes 50 on average | 98 | 322 |
+| From there to the first token | 168 | 430 |
+| The first gap | 110 | 212 |
+| Any gap | 82 | 171 |
+| All tokens after the second | 11,100 | 57,700 |
+| From the last token to the terminal event | 93 | 252 |
+
+### Computing, sending, on disk and waiting
+
+| Percent of core time | The 197 workers with the shortest calls | The last 22 | Four-core gateway hosts | Ledger hosts |
+|---|---|---|---|---|
+| Computing: attention | 17.0 | 3.4 | | |
+| Computing: experts | 14.7 | 7.0 | | |
+| Computing: PostgreSQL | | | | 22.4; 4.2 cores on the primary |
+| Sending: the rest of our processes, with their system calls | 5.1 | 4.0 | 21.2 | 3.5, with etcd and Patroni |
+| Sending: the tunnel, the platform's agent and kernel threads | 11.6 | 8.9 | 30.1 | 7.7 |
+| On disk: iowait | 0.0 | 0.0 | 0.0 | 0.9; the disks were 18% busy |
+| Stolen by the hypervisor | 6.6 | 24.1 | 7.5 | 10.1 |
+| Waiting: idle | 45.0 | 52.7 | 41.2 | 55.4 |
+
+Attention and experts are elapsed time in tasks, so they include preemption, at the expense of the fourth row. The workers wait for round trips:
+
+| Part of the mean gap | Network | Experts' queue | Attention's queue | Attention | Experts | Output step and waiting for a cohort |
+|---|---|---|---|---|---|---|
+| ms, of 87.6 | **66.9** | 8.4 | 6.6 | 3.4 | 1.7 | 0.7 |
+
+These are 24 times the mean decode call, whatever its rows, and the last is the remainder. The network's part includes waking both event loops.
+In the window, TCP retransmitted 117,000 segments and had 18,000 timeouts, and no host dropped a UDP datagram in a socket's buffer.
+
+### Why the last ones were last
+
+**Their VMs were slower; they did not have more work.** Over the workers, a decode call's time has a correlation of 0.91 with steal time, and of −0.69 with the number of streams.
+
+| Workers, in the order of their decode calls | Call, ms | Steal time | Busy | Streams | Cores in experts |
+|---|---|---|---|---|---|
+| The first 10% | 2.9 | 2% | 52% | 140 | 1.3 |
+| To 50% | 3.0 | 3% | 53% | 146 | 1.3 |
+| To 90% | 3.3 | 11% | 43% | 121 | 1.0 |
+| The last 10% | 4.4 | 24% | 23% | 28 | 0.6 |
+
+Routing had already moved most work away: the last three had one or two streams each. An idle VM also [shows more steal time](wake-ups.md), so part of that correlation runs the other way.
+
+The 736 misses were 515 gaps over 500 ms, 199 mean gaps and 22 first tokens. The long gaps come from episodes of 2 to 8 s in which one VM's steal time rises to 40 to 80%.
+Nine workers had 93% of them. The 65 workers with over 10% of steal time held 19% of the streams and had 98% of the long gaps; the half below the median had 0.3%.
+A worker's steal time in one half of the window predicts that in the other with a correlation of 0.6.
+
+A second load of 1,690 requests/s reached 33,000 streams, and was stopped after 125 s without a report. By the gateways' counters, 2.4% of the requests of its last 65 s missed.
+Half of those were on one gateway host, which lost 2.2 of its 4 cores for 12 s. Its streams cannot move, as a worker's can.
+
+### What limits goodput per core
+
+| µs of provisioned core time per token | | Limit |
+|---|---|---|
+| Workers idle | 2,631 | 0 |
+| Attention and experts | 1,698 | 1,106 |
+| Messages on workers: 287 in our processes, and 653 outside them | 940 | 624 on this network |
+| Workers' steal time | 479 | 0 |
+| Gateway, controller and ledger hosts | 379 | 0 |
+| Total | 6,127 | 1,106, or 1,730 |
+
+Idle cores cost four times what the kernels lose against their limit. Workers can take more: in the second load, the tenth of the workers with the most streams had 239 each,
+twice the mean of the first load, and were 62% busy, with calls of 3.25 ms and a mean gap of 94 ms. But a run passes only while under 1% of its requests miss, and long gaps used a third to all of that in each step of the ramp, from 700 requests/s on.
+Round trips take 67 of the 120 ms, so a VM whose calls slow from 3.1 to 4.5 ms fails its streams, and the spare workers are where those go.
+
+So twice the limit is out of reach on these VMs. Even with no idle time, a token would cost 3,500 µs, or 3.2 times the limit. The next gains are, in order:
+
+1. Keep streams off VMs with a history of steal time, and then run fewer workers. Whether the same load passes on fewer is not measured.
+2. Fewer bytes for each token, now 50 kB, of which three quarters are prefill.
+3. The kernels, which are at 1.5 times their limit.
