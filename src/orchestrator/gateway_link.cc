@@ -223,8 +223,8 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
       .prefix_source = start.prefix_source(),
       .is_fork = start.is_fork() && start.is_recovery()};
   if (dependencies_.on_long_gap) {
-    request.on_long_gap = std::bind_front(std::cref(dependencies_.on_long_gap),
-                                          start.request_id());
+    request.on_long_gap =
+        std::bind_front(dependencies_.on_long_gap, start.request_id());
   }
   RETURN_IF_ERROR(ValidateRequest(request, dependencies_.config));
   return Session::Start(dependencies_.scheduler, dependencies_.tokenizer,
