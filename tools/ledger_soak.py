@@ -39,6 +39,7 @@ max_connections = 1000
 shared_buffers = 4GB
 max_wal_size = 16GB
 wal_compression = lz4
+commit_delay = 3000
 autovacuum_naptime = 5s
 archive_command = 'pgbackrest --config={directory}/pgbackrest.conf --stanza=soak archive-push %p'
 """

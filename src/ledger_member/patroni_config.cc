@@ -21,6 +21,9 @@ Settings BuildRequiredParameters(const MemberConfig& config) {
       {"wal_retrieve_retry_interval", "500ms"},
       // Of the page images that follow each checkpoint.
       {"wal_compression", "lz4"},
+      // In microseconds, and only while five other transactions are open. Each
+      // flush costs an fsync and packets to and from every standby.
+      {"commit_delay", "3000"},
       // Frequent vacuums bound the burst of page images that commits would
       // queue behind.
       {"autovacuum_naptime", "5s"},

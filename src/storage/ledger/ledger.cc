@@ -23,9 +23,9 @@ namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 // A commit costs PostgreSQL far more than an item, so all gateways together
-// start one transaction of each kind in this interval, until the next bound.
-constexpr Duration kLedgerCommitInterval = std::chrono::milliseconds(1);
-constexpr Duration kMaxClaimInterval = std::chrono::milliseconds(40);
+// start one batch of accepts in this interval, until the next bound.
+constexpr Duration kLedgerCommitInterval = std::chrono::milliseconds(2);
+constexpr Duration kMaxCommitInterval = std::chrono::milliseconds(80);
 
 // Makes the calls of `relay`, which may be empty, name the pinned ledger.
 Ledger::Relay AddLedgerIds(Ledger::Relay relay,
@@ -235,15 +235,16 @@ class PostgresLedger : public Ledger {
  private:
   void Tick() {
     const TimePoint now = Clock::now();
-    const Duration claim_interval =
-        std::min(kMaxClaimInterval,
-                 kLedgerCommitInterval * tenant_watcher_.GetGatewayCount());
-    claims_.set_commit_interval(claim_interval);
-    renewer_.set_commit_interval(claim_interval);
-    // No token waits for a checkpoint or a settlement.
-    owner_.set_commit_interval(2 * claim_interval);
+    const int gateway_count = tenant_watcher_.GetGatewayCount();
+    const Duration commit_interval =
+        std::min(kMaxCommitInterval, kLedgerCommitInterval * gateway_count);
+    claims_.set_commit_interval(commit_interval);
+    // A stream may stall for a grant, while an accept overlaps its prefill.
+    renewer_.set_commit_interval(commit_interval / 2);
+    // At most kTickInterval, for which a due checkpoint waits in any case.
+    owner_.set_commit_interval(commit_interval * 5 / 4);
     canceller_.Tick();
-    maintainer_.Tick(now);
+    maintainer_.Tick(now, gateway_count);
     available_gauge_.Set(IsHealthy() ? 1 : 0);
     queue_gauge_.Set(owner_.GetQueueSize());
     claims_.Tick(now);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr int kMeanOutputTokenCount = 200;
 constexpr int kLoadMaxTokens = 1000;
+constexpr int kMeanPromptTokenCount = 1000;
 constexpr int kMaxPromptTokenCount = 8000;
 constexpr Duration kFirstTokenDelay = std::chrono::milliseconds(500);
 // A gateway reports every delivery, but its client writes only these.
@@ -28,6 +29,15 @@ constexpr const char* kCreateLoadTenants = R"(
     ON CONFLICT DO NOTHING RETURNING id)
   INSERT INTO api_keys
     SELECT '\x0123456789ab'::bytea || int8send(id), id FROM created)";
+
+// Log-normal, as in the scenario `peak`. `mean_count` is that before clipping.
+int DrawTokenCount(int mean_count, int max_count, std::mt19937_64& random) {
+  constexpr double kSigma = 0.8;
+  std::lognormal_distribution<double> distribution(
+      std::log(mean_count) - kSigma * kSigma / 2, kSigma);
+  return static_cast<int>(
+      std::clamp<double>(distribution(random), 8, max_count));
+}
 
 }  // namespace
 
@@ -97,10 +107,8 @@ void LedgerLoad::Accept(Ledger& ledger, TimePoint arrival_time) {
     ++results_.denied_count;
     return;
   }
-  // The mean is 1,000.
-  const int prompt_token_count = static_cast<int>(std::clamp<double>(
-      std::lognormal_distribution<double>(std::log(1000) - 0.32, 0.8)(random_),
-      8, kMaxPromptTokenCount));
+  const int prompt_token_count =
+      DrawTokenCount(kMeanPromptTokenCount, kMaxPromptTokenCount, random_);
   const size_t payload_offset = random_() % (payload_bytes_.size() / 4) * 2;
   ++open_request_count_;
   ledger.Accept(
@@ -124,7 +132,7 @@ void LedgerLoad::Accept(Ledger& ledger, TimePoint arrival_time) {
         results_.accept_latencies_ms.push_back(
             ToMilliseconds(now - arrival_time));
         const size_t token_count =
-            kMeanOutputTokenCount * (80 + random_() % 41) / 100;
+            DrawTokenCount(kMeanOutputTokenCount, kLoadMaxTokens, random_);
         const size_t token_offset = random_() % (tokens_.size() / 2);
         const Stream stream{
             .ledger = &ledger,

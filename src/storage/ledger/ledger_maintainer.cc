@@ -8,6 +8,17 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(2);
+// With more gateways, each skips its turn if another has just had one, because
+// every run rewrites the rollups of all active tenants.
+constexpr int kMaxUnpacedGatewayCount = 8;
+
+absl::StatusOr<bool> IsMaintenanceRecent(postgres::Connection& connection) {
+  ASSIGN_OR_RETURN(
+      const postgres::Result result,
+      connection.Execute("SELECT observed_at BETWEEN now() - interval '0.5 s' "
+                         "AND now() FROM maintenance_clock"));
+  return result.GetRow(0).ReadBool();
+}
 
 }  // namespace
 
@@ -39,8 +50,9 @@ postgres::Worker::Options LedgerMaintainer::GetWorkerOptions(
   return options;
 }
 
-void LedgerMaintainer::Tick(TimePoint now) {
-  if (now >= maintenance_time_) Maintain();
+void LedgerMaintainer::Tick(TimePoint now, int gateway_count) {
+  if (now >= maintenance_time_)
+    Maintain(has_caught_up_ && gateway_count > kMaxUnpacedGatewayCount);
   adopter_.ReplayRecords();
 }
 
@@ -58,15 +70,21 @@ void LedgerMaintainer::SaveUnknownRecords() {
       });
 }
 
-void LedgerMaintainer::Maintain() {
+void LedgerMaintainer::Maintain(bool can_skip) {
   maintenance_time_ = TimePoint::max();
   SaveUnknownRecords();
   worker_.Submit<bool>(
-      [this](auto& connection) -> absl::StatusOr<bool> {
+      [this, can_skip](auto& connection) -> absl::StatusOr<bool> {
         RETURN_IF_ERROR(replayer_.ReplayFiles(&connection));
+        if (can_skip) {
+          ASSIGN_OR_RETURN(const bool is_recent,
+                           IsMaintenanceRecent(connection));
+          if (is_recent) return false;
+        }
         return RunMaintenance(connection, options_);
       },
       [this](const absl::StatusOr<bool>& has_more_work) {
+        has_caught_up_ = !has_more_work.value_or(true);
         maintenance_time_ = Clock::now();
         if (!has_more_work.value_or(false))
           maintenance_time_ += kMaintenanceInterval;

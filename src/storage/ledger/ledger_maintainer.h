@@ -27,12 +27,12 @@ class LedgerMaintainer {
   }
 
   // Call every 100 ms.
-  void Tick(TimePoint now);
+  void Tick(TimePoint now, int gateway_count);
 
  private:
   postgres::Worker::Options GetWorkerOptions(LedgerConnector& connector);
   void SaveUnknownRecords();
-  void Maintain();
+  void Maintain(bool can_skip);
 
   const LedgerOptions options_;
   RequestOwner& owner_;
@@ -41,6 +41,7 @@ class LedgerMaintainer {
   OrphanSweeper sweeper_;
   SpoolAdopter adopter_;
   TimePoint maintenance_time_;
+  bool has_caught_up_ = false;  // The last maintenance left no work.
 };
 
 }  // namespace moeserve

@@ -9,36 +9,48 @@ CREATE OR REPLACE FUNCTION count_completion_tokens(request requests, token_count
 RETURNS integer LANGUAGE sql IMMUTABLE RETURN
   token_count * (request.calls_per_token > 0)::integer;
 
--- Sets the outcome of a request whose stream the caller has locked, and bills
--- the delivered tokens that are not billed yet. A completed request stays so.
+-- Sets the outcomes of distinct requests, bills the delivered tokens that are not
+-- billed yet, and returns the new rows. A completed request stays so. The caller has
+-- locked their streams, or the rows of those that have none.
+CREATE OR REPLACE FUNCTION bill_requests(outcomes request_outcome[])
+RETURNS SETOF requests LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN QUERY
+    WITH billed AS (
+      UPDATE requests SET status = new_status,
+          billed_tokens = greatest(token_count, reported_tokens, billed_tokens),
+          error_code = CASE WHEN new_status = 'failed' THEN code END,
+          error_message = CASE WHEN new_status = 'failed' THEN message END
+        FROM unnest(outcomes) AS outcome, LATERAL (
+          SELECT ctid AS row_id, billed_tokens AS old_count,
+                 CASE WHEN status = 'completed' THEN status ELSE outcome.status END
+                   AS new_status
+          FROM requests WHERE id = outcome.request_id OFFSET 0) AS old_row
+        WHERE ctid = row_id
+        RETURNING requests.*, requests AS request, old_count,
+                  (old_count IS NULL)::integer AS new_count
+    ), posted AS (
+      INSERT INTO usage_deltas
+        SELECT tenant_id, created_time, new_count, new_count * prompt_tokens,
+               new_count * cached_tokens,
+               count_completion_tokens(request, billed_tokens - coalesce(old_count, 0)),
+               count_expert_calls(request, billed_tokens)
+                 - count_expert_calls(request, old_count)
+        FROM billed WHERE billed_tokens IS DISTINCT FROM old_count)
+    SELECT (request).* FROM billed;
+END $$;
+
+-- As bill_requests(), for the request of one locked stream.
 CREATE OR REPLACE FUNCTION bill_request(
   stream streams, new_status text, code bytea, message bytea)
 RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  request requests;
-  token_count integer;
-  new_count integer;
 BEGIN
-  SELECT * INTO request FROM requests WHERE id = stream.id;
-  IF request.status = 'completed' THEN
-    new_status := 'completed';
-  ELSIF new_status = 'failed' AND stream.is_cancel_requested THEN
+  IF new_status = 'failed' AND stream.is_cancel_requested THEN
     new_status := 'cancelled';
   END IF;
-  token_count := greatest(length(stream.tokens || stream.recent_tokens) / 4,
-                          request.reported_tokens, request.billed_tokens);
-  UPDATE requests SET status = new_status, billed_tokens = token_count,
-      error_code = CASE WHEN new_status = 'failed' THEN code END,
-      error_message = CASE WHEN new_status = 'failed' THEN message END
-    WHERE id = stream.id;
-  IF request.billed_tokens = token_count THEN RETURN; END IF;
-  new_count := (request.billed_tokens IS NULL)::integer;
-  INSERT INTO usage_deltas VALUES (
-    request.tenant_id, request.created_time, new_count,
-    new_count * request.prompt_tokens, new_count * request.cached_tokens,
-    count_completion_tokens(request, token_count - coalesce(request.billed_tokens, 0)),
-    count_expert_calls(request, token_count)
-      - count_expert_calls(request, request.billed_tokens));
+  PERFORM bill_requests(ARRAY[
+    ROW(stream.id, length(stream.tokens || stream.recent_tokens) / 4, new_status, code,
+        message)::request_outcome]);
 END $$;
 
 -- Bills a report for a request whose stream was deleted, and which therefore

@@ -104,40 +104,70 @@ END $$;
 -- tokens from its start position on. Returns a row for each settlement that was
 -- not superseded.
 --
--- One statement locks all rows in the order of ids and writes the plain
--- checkpoints, because starting a statement costs more than updating a row. It
--- does not see a row that changed while it waited, and leaves it to the loop.
+-- Starting a statement costs more than updating a row, so the plain items, which
+-- continue a running stream of their owner, share their statements. The first one
+-- locks all rows in the order of ids, by updating even those that it leaves to
+-- the loop. Those include a row that changed while it waited.
 CREATE OR REPLACE FUNCTION record_progress(
   ids text[], epochs integer[], start_positions integer[], suffixes bytea[],
   statuses text[], codes bytea[], messages bytea[])
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
+  plain_numbers bigint[];
+  settled_numbers bigint[];
+  settled_ids text[];
+  outcomes request_outcome[];
   item record;
 BEGIN
   PERFORM require_replication();
+  WITH written AS (
+    UPDATE streams SET
+        tokens = CASE WHEN should_merge THEN tokens || recent_tokens || new_tokens
+                      ELSE tokens END,
+        recent_tokens = CASE WHEN should_merge THEN ''
+                             ELSE recent_tokens || new_tokens END,
+        lease_id = CASE WHEN is_settled THEN NULL ELSE lease_id END,
+        ended_at = CASE WHEN is_settled THEN now() ELSE ended_at END
+      FROM (
+        SELECT number, status, row_id, row_xmin, is_plain,
+               is_plain AND status IS NOT NULL AS is_settled,
+               is_plain AND (status IS NOT NULL OR recent_size >= 192) AS should_merge,
+               CASE WHEN is_plain THEN substr(suffix, overlap_size + 1)
+                    ELSE '' END AS new_tokens
+        FROM (SELECT * FROM unnest(ids, epochs, start_positions, suffixes, statuses)
+                WITH ORDINALITY AS items (id, epoch, start_position, suffix, status, number)
+              ORDER BY id COLLATE "C", epoch, number) AS items,
+        LATERAL (
+          SELECT ctid AS row_id, xmin AS row_xmin, length(recent_tokens) AS recent_size,
+                 length(tokens) + length(recent_tokens) - 4 * start_position AS overlap_size,
+                 length(tokens) + length(recent_tokens) >= 4 * start_position
+                   AND epoch = items.epoch AND lease_id IS NOT NULL AND ended_at IS NULL
+                   AND NOT is_cancel_requested AS is_plain
+          FROM streams WHERE id = items.id OFFSET 0) AS stream
+        OFFSET 0) AS changes
+      WHERE ctid = row_id AND xmin = row_xmin
+      RETURNING number, id, status, is_plain, is_settled,
+                (length(tokens) + length(recent_tokens)) / 4 AS token_count)
+  SELECT coalesce(array_agg(number), '{}'),
+         array_agg(number) FILTER (WHERE is_settled),
+         array_agg(id) FILTER (WHERE is_settled),
+         array_agg(ROW(id, token_count, status, codes[number], messages[number])
+                     ::request_outcome) FILTER (WHERE is_settled)
+    INTO plain_numbers, settled_numbers, settled_ids, outcomes
+    FROM written WHERE is_plain;
+  IF settled_ids IS NOT NULL THEN
+    DELETE FROM grants WHERE request_id = ANY (settled_ids)
+      AND epoch = epochs[settled_numbers[array_position(settled_ids, request_id)]];
+    RETURN QUERY SELECT result.* FROM bill_requests(outcomes) AS request,
+      build_request_result(settled_numbers[array_position(settled_ids, request.id)],
+                           request, true, false, NULL, NULL) AS result;
+  END IF;
+  IF cardinality(plain_numbers) = cardinality(ids) THEN RETURN; END IF;
   FOR item IN
-    WITH locked AS MATERIALIZED (
-      SELECT * FROM (
-        SELECT * FROM unnest(ids, epochs, start_positions, suffixes, statuses,
-                             codes, messages)
-          WITH ORDINALITY AS items (id, epoch, start_position, suffix, status,
-                                    code, message, number)
-        ORDER BY id COLLATE "C", epoch, number) AS items
-      LEFT JOIN LATERAL (
-        SELECT ctid AS row_id,
-               length(tokens) + length(recent_tokens)
-                 < 4 * items.start_position AS has_gap,
-               items.status IS NULL AND epoch = items.epoch
-                 AND lease_id IS NOT NULL AND ended_at IS NULL
-                 AND length(recent_tokens) < 192 AS is_plain_append
-        FROM streams WHERE id = items.id FOR UPDATE) AS locked_row ON true
-    ), appended AS (
-      UPDATE streams SET recent_tokens = append_tokens(
-          recent_tokens, start_position - length(tokens) / 4, suffix)
-        FROM locked
-        WHERE streams.ctid = row_id AND is_plain_append AND NOT has_gap
-        RETURNING number)
-    SELECT * FROM locked WHERE number NOT IN (SELECT number FROM appended)
+    SELECT * FROM unnest(ids, epochs, start_positions, suffixes, statuses, codes, messages)
+      WITH ORDINALITY AS items (id, epoch, start_position, suffix, status, code, message,
+                                number)
+    WHERE number NOT IN (SELECT unnest(plain_numbers))
     ORDER BY id COLLATE "C", epoch, number
   LOOP
     IF item.epoch = 0 THEN
