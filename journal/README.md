@@ -25,6 +25,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [The client endpoint](design/client-endpoint.md)
 - [Running the generated deployment on many machines](design/cluster-runner.md)
 - [Cohort counts, and the time outside tasks](design/cohort-counts.md)
+- [Load that lengthens its own round trips](design/cohort-feedback.md)
 - [Cohorts: per process, and decode apart from prefill](design/cohort-scheduling.md)
 - [Cold starts, stampedes and releasing memory on expert hosts](design/cold-starts.md)
 - [When a polling thread should sleep](design/contention-detection.md)

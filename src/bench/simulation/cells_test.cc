@@ -108,6 +108,20 @@ TEST_F(CellsTest, StepFromIdleIsGoodWithinThreeSecondsAndCrossesMachines) {
                   &ClusterCounters::same_machine_call_count, 0)));
 }
 
+TEST_F(CellsTest, StepThatSaturatesTheTunnelsIsRefusedUntilStreamsAreGood) {
+  Scenario scenario =
+      MakeClusterScenario(Layout::kBothRoles, /*worker_count=*/8, /*rate=*/70);
+  scenario.window = {20, 26};
+  scenario.cluster.core_count = 8;
+  UseSharedVms(scenario);
+  scenario.cluster.network.serial_fraction = 0.9;
+
+  const bench::RequestTotals totals = SumWorkload(RunScenario(scenario));
+
+  EXPECT_GE(totals.GetGoodFraction(), 0.3);
+  EXPECT_GE(totals.GetAdmittedGoodFraction(), 0.8);
+}
+
 TEST_F(CellsTest, OneSlowWorkerInTenCostsAtMostTenPercentOfGoodput) {
   CheckSlowWorker(10 * kPeakRatePerWorker);
 }

@@ -87,6 +87,9 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& cluster) {
                 0.01, "CPU seconds at each end");
   AddNumberFlag(app, "--cpu-per-byte", network.cpu_seconds_per_byte, 0.0, 1e-6,
                 "CPU seconds at each end");
+  AddNumberFlag(app, "--serial-fraction", network.serial_fraction, 0.0, 1.0,
+                "The part of those CPU times on one thread of the machine; "
+                "only --busy-vms overrides it");
   AddNumberFlag(app, "--retransmission-fraction",
                 network.retransmission_fraction, 0.0, 1.0,
                 "Messages that stall their connection for 200 ms");

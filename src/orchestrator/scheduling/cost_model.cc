@@ -19,6 +19,8 @@ constexpr ByPriority<double> kAveragedPassCounts = {16, 1};
 // Passes over which a decode layer's waits are also averaged: about half of a
 // stream. A shared machine that is fast for two seconds may not stay so.
 constexpr double kSustainedPassCount = 96;
+// Passes within which refusals end a congestion that admitted prompts caused.
+constexpr double kNetworkWindowPassCount = 48;
 // A layer that waited longer for a block load is no sample of those waits.
 // Shorter load times include the delay of a hedge.
 constexpr auto kMinBlockLoadTime = std::chrono::milliseconds(100);
@@ -142,6 +144,27 @@ void CostModel::RecordLayer(Priority priority, const LayerSample& sample) {
       phase.network_seconds,
       std::lerp(min_network_seconds_, phase.network_seconds,
                 phase.sample_count <= layer_count_ ? 1 : gain / layer_count_));
+  UpdateNetworkWindows(sample.cohort_count);
+}
+
+void CostModel::UpdateNetworkWindows(int cohort_count) {
+  // The mean of the first pass has not settled.
+  current_window_network_seconds_ =
+      window_pass_count_ < 1
+          ? min_network_seconds_
+          : std::min(current_window_network_seconds_, min_network_seconds_);
+  window_pass_count_ += 1.0 / (layer_count_ * cohort_count);
+  if (window_pass_count_ >= kNetworkWindowPassCount) {
+    previous_window_network_seconds_ = current_window_network_seconds_;
+    window_pass_count_ = 0;
+  }
+  previous_window_network_seconds_ =
+      std::min(previous_window_network_seconds_, min_network_seconds_);
+}
+
+double CostModel::GetPersistentNetworkSeconds() const {
+  return HasLocalExperts() ? GetMinNetworkSeconds()
+                           : layer_count_ * previous_window_network_seconds_;
 }
 
 void CostModel::RecordSampling(int row_count, Duration task_time) {

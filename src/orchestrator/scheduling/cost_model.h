@@ -79,6 +79,10 @@ class CostModel {
     return layer_count_ * min_network_seconds_;
   }
 
+  // With remote experts, the minimum of that time over the last 48 to 96 passes
+  // of a stream, and 0 during the first 48.
+  double GetPersistentNetworkSeconds() const;
+
   // A high quantile of the arguments of RecordPrefillError().
   Duration prefill_error() const { return prefill_error_; }
 
@@ -112,6 +116,7 @@ class CostModel {
     bool has_recent_sample = false;  // Since ExpireSamples().
   };
 
+  void UpdateNetworkWindows(int cohort_count);
   double GetNetworkSecondsPerRow() const;
   double GetStepSeconds(const Phase& phase, RowLoad cohort) const;
   double GetHostSeconds(const Phase& phase, RowLoad cohort) const;
@@ -121,6 +126,10 @@ class CostModel {
   const int thread_count_;
   ByPriority<Phase> phases_;
   double min_network_seconds_ = 0;
+  // The minima of `min_network_seconds_` in two consecutive windows of passes.
+  double previous_window_network_seconds_ = 0;
+  double current_window_network_seconds_ = 0;
+  double window_pass_count_ = 0;
   double current_layer_seconds_ = 0;
   // Of a decode layer, without the network time of its rows.
   double sustained_wait_seconds_ = 0;

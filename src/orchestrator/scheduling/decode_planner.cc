@@ -55,10 +55,13 @@ DecodePlanner::DecodePlanner(const CostModel& cost_model,
     : cost_model_(cost_model), fair_queue_(fair_queue), options_(options) {}
 
 // If round trips alone exceed the limit, refusing requests would gain nothing.
+// The cluster's own traffic can also lengthen them that much, so refusals must
+// first have failed to shorten them. See journal/design/cohort-feedback.md.
 double DecodePlanner::GetGapLimitSeconds() const {
-  const double network_seconds = cost_model_.GetMinNetworkSeconds();
   const double limit_seconds = ToSeconds(options_.gap_limit);
-  return network_seconds > limit_seconds ? 3 * network_seconds : limit_seconds;
+  return cost_model_.GetPersistentNetworkSeconds() > limit_seconds
+             ? 3 * cost_model_.GetMinNetworkSeconds()
+             : limit_seconds;
 }
 
 double DecodePlanner::GetPeriodSeconds() const {

@@ -49,6 +49,22 @@ TEST_F(DecodePlannerTest, ServesStreamsIfRoundTripsAloneExceedTheLimit) {
   EXPECT_TRUE(decode_planner_.IsFeasible(kTrainingLoad));
 }
 
+TEST_F(DecodePlannerTest, RaisesTheLimitOnlyIfRemoteRoundTripsStayAboveIt) {
+  constexpr double kLongRoundTripSeconds = 0.003;
+  RecordRemotePasses(40, kTrainingLoad, kLongRoundTripSeconds);
+  EXPECT_FALSE(decode_planner_.IsFeasible(kTrainingLoad));
+
+  RecordRemotePasses(10, kTrainingLoad, kLongRoundTripSeconds);
+  EXPECT_TRUE(decode_planner_.IsFeasible(kTrainingLoad));
+
+  RecordRemotePasses(40, kTrainingLoad, /*round_trip_seconds=*/0.001);
+  // After an idle period, the next samples replace the means.
+  cost_model_.ExpireSamples();
+  cost_model_.ExpireSamples();
+  RecordRemotePasses(40, kTrainingLoad, kLongRoundTripSeconds);
+  EXPECT_FALSE(decode_planner_.IsFeasible(kTrainingLoad));
+}
+
 TEST_F(DecodePlannerTest, LatestLaunchesKeepTheMeanGapWithinTheLimit) {
   TrainModel();
   AddStreams(0, 1);
