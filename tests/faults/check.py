@@ -16,7 +16,8 @@ from faults import ledger_checks, node_checks, quota_checks, stream_checks, time
 from faults.array_checks import add_array_references, check_arrays
 from faults.cap_checks import check_capped_tenants
 from faults.choice_checks import add_choice_references, check_choice_tenants
-from faults.constraints import check_tool_calls, flatten_reference
+from faults.constraints import (check_json_outputs, check_tool_calls, flatten_reference,
+                                list_json_outputs)
 from faults.delivery_bounds import get_delivery_bounds
 from faults.history import FaultLog, Request, read_requests
 from faults.partial_body import read_token_bytes
@@ -63,6 +64,7 @@ class Checker:
             stream_checks.check_order(request), stream_checks.check_tokens(request),
             stream_checks.check_repeated_output(request),
             stream_checks.check_withheld_text(request), check_tool_calls(request),
+            check_json_outputs(request.body, reference),
             stream_checks.check_endings(request, self._fault_log),
             stream_checks.check_statuses(request), stream_checks.check_cancellation(request),
             ledger_checks.check_rows(request, self._fault_log),
@@ -81,6 +83,8 @@ class Checker:
                                        *(attempt.end_time for attempt in request.attempts))
         self.counts.update(requests=1, accepted=bool(request.request_id),
                            tokens=request.received_count)
+        self.counts["validated JSON values"] += len(
+            list_json_outputs(request.body, request.reference))
         if "tool_calls" in request.reference:
             self.counts["repeated or resumed tool calls"] += len(request.generations) > 1
         for response in request.attempts:

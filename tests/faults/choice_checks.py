@@ -4,6 +4,7 @@ import itertools
 
 from faults import stream_checks
 from faults.cap_checks import check_cap, check_statuses, is_cap_error, list_requests
+from faults.constraints import check_json_outputs
 from faults.delivery_bounds import count_proven_tokens
 from faults.ledger_checks import get_cached_tokens
 from harness.choices import get_text, join_choices, list_stream_order
@@ -136,6 +137,8 @@ def check_request(request, fault_log):
         if response.is_successful:
             yield from check_ending(request, response)
     yield from check_events(request)
+    for reference in request.reference:
+        yield from check_json_outputs(request.body, reference)
     for row in request.rows:
         yield from check_bill(request, row, fault_log)
 

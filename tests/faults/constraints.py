@@ -3,10 +3,13 @@
 For the other rules, the names and arguments of the calls continue an output's text.
 """
 
+import json
 import random
 
+import jsonschema
+
 from harness.constraints import (FUNCTIONS, PERSON_SCHEMA, TOOL_CALL_MARKER, make_format_fields,
-                                 make_tool, make_tools)
+                                 make_object_schema, make_tool, make_tools)
 
 KIND_WEIGHTS = {"none": 3, "schema": 2, "object": 1, "required": 2, "named": 1, "auto": 2,
                 "auto_or_schema": 1}
@@ -89,3 +92,29 @@ def check_tool_calls(request):
                     ids.add((index, call["id"]))
     if not len(ids) == len(dict(ids)) == len({call_id for _, call_id in ids}):
         yield "wrong_tool_call", f"expected one distinct id for each call; got {sorted(ids)}"
+
+
+def list_json_outputs(body, reference):
+    """Returns (text, schema) for each part of an output that ended by itself."""
+    if reference["finish_reason"] == "length":
+        return []
+    if calls := reference.get("tool_calls"):
+        schemas = {function["name"]: function.get("parameters", make_object_schema())
+                   for function in FUNCTIONS}
+        return [(call["function"]["arguments"], schemas.get(call["function"]["name"], False))
+                for call in calls]
+    if body.get("tool_choice", "auto") != "auto":
+        return [("null", False)]  # A call was required.
+    if output_format := body.get("response_format") or body.get("text", {}).get("format"):
+        return [(reference["text"],
+                 {"type": "object"} if output_format["type"] == "json_object" else PERSON_SCHEMA)]
+    return []
+
+
+def check_json_outputs(body, reference):
+    """The reference shares the cluster's grammar, so another library validates its output."""
+    for text, schema in list_json_outputs(body, reference):
+        try:
+            jsonschema.Draft202012Validator(schema).validate(json.loads(text))
+        except (ValueError, jsonschema.ValidationError):
+            yield "invalid_json", f"expected a value of {schema}; got {text!r} in {reference}"
