@@ -7,6 +7,7 @@ from faults.cap_checks import check_cap, check_statuses, is_cap_error, list_requ
 from faults.constraints import check_json_outputs
 from faults.delivery_bounds import count_proven_tokens
 from faults.ledger_checks import get_cached_tokens
+from faults.partial_body import read_token_bytes
 from harness.choices import get_text, join_choices, list_stream_order
 from harness.expectations import EXPERTS_PER_TOKEN, LAYER_COUNT, count_expert_calls
 from harness.program import run_reference
@@ -16,8 +17,12 @@ def add_choice_references(tenants, model_directory):
     """Gives each request a `reference` that is a list with the result of each choice."""
     records = [record for tenant in tenants for record in tenant["requests"]]
     results = run_reference(model_directory, [record["body"] for record in records])
+    token_bytes = read_token_bytes(model_directory)
     for record, result in zip(records, results):
         record["reference"] = result if record["body"]["n"] > 1 else [result]
+        for reference in record["reference"]:  # With `echo`, `text` also has the prompt.
+            reference["output_text"] = b"".join(
+                token_bytes[token] for token in reference["token_ids"]).decode(errors="replace")
 
 
 def list_choice_order(request):
@@ -138,7 +143,7 @@ def check_request(request, fault_log):
             yield from check_ending(request, response)
     yield from check_events(request)
     for reference in request.reference:
-        yield from check_json_outputs(request.body, reference)
+        yield from check_json_outputs(request.body, reference | {"text": reference["output_text"]})
     for row in request.rows:
         yield from check_bill(request, row, fault_log)
 
