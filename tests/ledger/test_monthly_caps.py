@@ -4,12 +4,15 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 
 from harness.client import Client, Stream
 from harness.expectations import count_expert_calls
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger import get_ledger
-from harness.load import NO_ADMISSION_LIMITS, freeze_processes, kill_processes
+from harness.load import (NO_ADMISSION_LIMITS, freeze_processes, kill_processes,
+                          wait_for_health, wait_for_record)
 from harness.program import wait_until
 
 CAP = 20000
@@ -135,6 +138,40 @@ def test_killed_gateway_leaves_no_reservation(start_cluster):
     assert_ended_at_cap([clients[1].open_stream(make_body(1)).read_to_end()])
 
     assert CAP <= clients[1].get_json("/v1/usage")["expert_calls"] < CAP + FIRST_TOKEN_CALLS
+
+
+@mark_known_issue("the ledger cannot tell a late spool from a lost one, whose grants must expire")
+def test_spool_that_is_replayed_after_its_grant_expired_keeps_the_cap(start_cluster):
+    cluster = start_cluster(
+        orchestrator_flag=NO_ADMISSION_LIMITS,
+        gateway_flag=["--finality-delay=1", "--resume-window=1", "--settlement-timeout=1"])
+    _, [client] = create_clients(cluster)
+    ledger = get_ledger(cluster)
+    [spool_file] = cluster.data_directory.glob("spool/*/*")
+    with contextlib.ExitStack() as outage:
+        with freeze_processes(cluster.get_pids("expert-host")):
+            stream = client.open_stream(make_body(0, max_tokens=20))
+            outage.enter_context(cluster.freeze_postgres())
+            # No checkpoint waits in PostgreSQL's socket, because the connection is stalled.
+            wait_until(lambda: client.request("GET", "/health").status == 503, "the outage")
+        assert len(stream.read_to_end().positions) == 20
+        late_file = spool_file.rename(cluster.directory / spool_file.name)
+        # The orchestrator has the replica of the spool.
+        pids = cluster.get_pids("orchestrator") + cluster.get_pids("gateway")
+        kill_processes(pids)
+        wait_until(lambda: not any(map(psutil.pid_exists, pids)), "their exits")
+    wait_for_health(client)
+    ledger.run_sql("SELECT end_without_owner(streams) FROM streams")  # As the lease's expiry does.
+    wait_until(lambda: ledger.run_sql("SELECT count(*) FROM grants") == ["0"], "the grant's expiry")
+    assert_ended_at_cap([client.open_stream(make_body(1)).read_to_end()])
+    assert read_settled_calls(client) < CAP + FIRST_TOKEN_CALLS
+
+    late_file.rename(spool_file)
+
+    assert wait_for_record(client, stream.request_id, "completed")["usage"]["expert_calls"] == (
+        count_expert_calls(2, 0, 20))
+    with check_known_issue():
+        assert read_settled_calls(client) < CAP + FIRST_TOKEN_CALLS
 
 
 def test_resumes_of_the_previous_month_spend_exactly_the_new_cap(start_cluster):

@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger_copies import (EMPTY_LEDGER, PROMPT_CALLS, bill_request, count_calls,
                                    finalize_periods, format_accept, format_progress,
                                    get_released_dump, load_dump, open_cursor, restore_to_target,
@@ -112,6 +113,24 @@ def test_requests_keep_the_bills_of_different_branches(
 
         assert fetch_usage(ledger) == sum_bills(5, 9, 4, 6, 7)
         assert fetch_usage(ledger, END_TIME) == final_usage
+
+
+@mark_known_issue("without its records, the ledger's usage may or may not include the backup's")
+def test_a_backup_from_between_two_losses_is_exact_past_retention(ledger, tmp_path):
+    ledger.run_command("backup", tmp_path / "empty")
+    bill_request(ledger, "first", CREATED_TIME, 5)
+    ledger.run_command("backup", tmp_path / "first")
+    replace_lost_ledger(ledger, tmp_path / "empty")
+    bill_request(ledger, "second", CREATED_TIME, 9)
+    ledger.run_command("backup", tmp_path / "second")
+    replace_lost_ledger(ledger, tmp_path / "first")
+    expire_records(ledger)
+
+    ledger.run_command("restore", tmp_path / "second", "--unverified-keys=keep")
+
+    assert fetch_usage(ledger) in (sum_bills(9), sum_bills(5, 9))
+    with check_known_issue():
+        assert fetch_usage(ledger) == sum_bills(5, 9)
 
 
 def test_a_backup_from_before_an_accepted_loss_is_exact_past_retention(
