@@ -88,8 +88,11 @@ absl::Status GatewayLink::HandleFrame(const Frame& frame) {
 
 void GatewayLink::CloseSession(const wire::CloseSession& close) {
   auto entry = sessions_.extract(close.session_id());
-  if (!entry || (!close.is_moving() && !close.should_keep_tokens())) return;
+  if (!entry) return;
   std::unique_ptr<Session>& session = entry.mapped();
+  if (!close.is_moving() && session->has_sequence())
+    dependencies_.scheduler.RecordAbandonment(session->sequence());
+  if (!close.is_moving() && !close.should_keep_tokens()) return;
   const std::string request_id = session->request_id();
   if (close.should_keep_tokens()) session->ReleaseSequence();
   if (dependencies_.detached_sessions.Add(std::move(session), Clock::now()) &&

@@ -89,6 +89,17 @@ void PrefixPublisher::RecordToken(const std::shared_ptr<Sequence>& sequence) {
   }
 }
 
+void PrefixPublisher::RecordAbandonment(const Sequence& sequence) {
+  const SequenceRequest& request = sequence.request;
+  if (sequence.is_stopped() || !request.on_pending_prefix ||
+      request.publication_time < wire::PUBLICATION_TIME_EVERY_TOKEN ||
+      sequence.tokens.size() == request.generation.prompt.size()) {
+    return;
+  }
+  request.on_pending_prefix(
+      pending_.FindMarkerTime(sequence).value_or(Clock::now()));
+}
+
 void PrefixPublisher::Publish(Sequence& sequence, size_t output_token_count) {
   const SequenceRequest& request = sequence.request;
   const size_t prompt_length = request.generation.prompt.size();

@@ -28,6 +28,10 @@ class PrefixPublisher {
   // Call it after each token of `sequence`.
   void RecordToken(const std::shared_ptr<Sequence>& sequence);
 
+  // Reports the pages of a running stream as its last token would, because its
+  // client may continue through any gateway.
+  void RecordAbandonment(const Sequence& sequence);
+
   // As Scheduler::PublishPrefix().
   void Publish(Sequence& sequence, size_t output_token_count);
 
