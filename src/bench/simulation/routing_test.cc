@@ -104,6 +104,30 @@ TEST_F(RoutingFaultTest, DistantOrchestratorCausesNoLongGapAndGetsNoStream) {
   }
 }
 
+// Its streams have seconds of slack on their mean gaps when the slowdown
+// starts.
+TEST_F(RoutingFaultTest, StreamsLeaveAWorseningOrchestratorBeforeALongGap) {
+  scenario_.traffic.workload.output_mean = 200;
+  scenario_.traffic.rate = 16;
+  scenario_.cluster.network.median_delay = std::chrono::microseconds(500);
+  double start_s = kFaultTimeSeconds;
+  for (const double added_round_trip_s : {0.003, 0.005, 0.004, 0.012}) {
+    scenario_.slowdowns.push_back({.worker_index = 0,
+                                   .added_round_trip_s = added_round_trip_s,
+                                   .start_s = start_s++});
+  }
+
+  const SimulationResult result = RunScenario(scenario_);
+
+  EXPECT_GE(result.run.totals.resume_count, 10);
+  for (const bench::RequestRecord& record : result.records) {
+    const double arrival_s = record.request.arrival_s;
+    if (!scenario_.window.Contains(arrival_s) || arrival_s > kFaultTimeSeconds)
+      continue;
+    EXPECT_LE(GetMaxGapSeconds(record), 0.5) << record.id;
+  }
+}
+
 TEST_F(RoutingFaultTest, DistantOrchestratorGetsStreamsAfterItRecovers) {
   scenario_.slowdowns = {{.worker_index = 0,
                           .added_round_trip_s = 0.01,

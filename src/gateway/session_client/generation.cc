@@ -163,10 +163,13 @@ void Generation::RecordTokenTime() {
   if (is_finished_ || (migration_ && migration_->HasFailed(now))) {
     migration_.reset();
   }
-  if (std::exchange(has_received_token_, true) && !is_finished_ &&
-      pace_.RecordGap(gap, FromSeconds(link_->load().gap_limit_seconds())) &&
-      !migration_) {
-    StartMigration();
+  if (!std::exchange(has_received_token_, true) || is_finished_) return;
+  const StreamPace::Risk risk =
+      pace_.RecordGap(gap, FromSeconds(link_->load().gap_limit_seconds()));
+  if (risk == StreamPace::Risk::kNone) return;
+  if (!migration_ ||
+      (risk == StreamPace::Risk::kMaxGap && migration_->is_fetching())) {
+    StartMigration(risk);
   }
 }
 
@@ -201,34 +204,39 @@ void Generation::RecordMove(SessionMoveCause cause,
 }
 
 // The stream is not stalled, so it is routed and admitted like a new request.
-void Generation::StartMigration() {
+// Near the limit on one gap, all streams of its orchestrator move at once, and
+// their pages would take seconds to send. They replay on the shortest queues.
+void Generation::StartMigration(StreamPace::Risk risk) {
+  const bool is_urgent = risk == StreamPace::Risk::kMaxGap;
   RoutingRequest request = MakeRoutingRequest();
   request.is_recovery = false;
+  request.is_redirected |= is_urgent;
   OrchestratorLink* link = pool_.SelectFasterLink(request, *link_);
   if (link == nullptr) return;
   wire::StartSession command = MakeStartCommand();
   command.set_is_recovery(false);
   command.set_has_alternative(true);
   command.clear_group_id();
-  if (link_->CanSendPages(Clock::now()))
+  if (!is_urgent && link_->CanSendPages(Clock::now()))
     command.set_prefix_source(link_->address());
   command.set_unpaced_token_count(task_.known_tokens.size() +
                                   kUnpacedMigrationTokenCount);
-  migration_.emplace(*link, std::move(command), request,
-                     std::bind_front(&Generation::HandleMigrationToken, this));
+  migration_.emplace(
+      *link, std::move(command), request,
+      is_urgent ? SessionMoveCause::kVerySlow : SessionMoveCause::kSlow,
+      std::bind_front(&Generation::HandleMigrationToken, this));
 }
 
 absl::Status Generation::HandleMigrationToken(
     const wire::GeneratedToken& token) {
   if (token.position() < std::ssize(task_.known_tokens))
     return absl::OkStatus();
-  RecordMove(migration_->is_stalled_session() ? SessionMoveCause::kResumption
-                                              : SessionMoveCause::kSlow,
-             link_);
+  RecordMove(migration_->cause(), link_);
   const auto [link, session_id] = migration_->ReleaseSession(*this);
   CloseSession();
   link_ = link;
   session_id_ = session_id;
+  pace_.RecordMove();
   HandleAdmission(/*cached_token_count=*/0);
   return HandleToken(token);
 }

@@ -103,7 +103,7 @@ class Generation : private SessionObserver {
   OrchestratorLink* SelectLink(const RoutingRequest& request);
   wire::StartSession MakeStartCommand() const;
   void StartSession();
-  void StartMigration();
+  void StartMigration(StreamPace::Risk risk);
   absl::Status HandleMigrationToken(const wire::GeneratedToken& token);
   void RecordTokenTime();
   void RecordLongGap(TimePoint start_time, TimePoint now) const;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "gateway/session_client/orchestrator_link.h"
+#include "gateway/session_client/stream_events.h"
 
 namespace moeserve {
 
@@ -19,8 +20,11 @@ class Migration : private SessionObserver {
   using TokenHandler = std::function<absl::Status(const wire::GeneratedToken&)>;
 
   Migration(OrchestratorLink& link, wire::StartSession command,
-            const RoutingRequest& request, TokenHandler on_token)
+            const RoutingRequest& request, SessionMoveCause cause,
+            TokenHandler on_token)
       : link_(&link),
+        cause_(cause),
+        is_fetching_(!command.prefix_source().empty()),
         session_id_(link.StartSession(std::move(command), request, *this)),
         on_token_(std::move(on_token)),
         deadline_(Clock::now() + kTimeout) {}
@@ -43,7 +47,9 @@ class Migration : private SessionObserver {
     return {std::exchange(link_, nullptr), session_id_};
   }
 
-  bool is_stalled_session() const { return deadline_ == TimePoint::min(); }
+  SessionMoveCause cause() const { return cause_; }
+  // Whether the session may still be waiting for KV pages.
+  bool is_fetching() const { return is_fetching_; }
 
   bool HasFailed(TimePoint now) const {
     return link_ == nullptr || now > deadline_;
@@ -53,7 +59,9 @@ class Migration : private SessionObserver {
   // For the session to overtake the first one.
   static constexpr Duration kTimeout = std::chrono::seconds(5);
 
-  void HandleAdmission(int /*cached_token_count*/) override {}
+  void HandleAdmission(int /*cached_token_count*/) override {
+    is_fetching_ = false;
+  }
   absl::Status HandleToken(const wire::GeneratedToken& token) override {
     return TokenHandler(on_token_)(token);
   }
@@ -62,6 +70,8 @@ class Migration : private SessionObserver {
   void HandleLoss() override { link_ = nullptr; }
 
   OrchestratorLink* link_;  // Null without a session.
+  const SessionMoveCause cause_ = SessionMoveCause::kResumption;
+  bool is_fetching_ = false;
   const uint64_t session_id_;
   const TokenHandler on_token_;
   const TimePoint deadline_ = TimePoint::min();

@@ -20,7 +20,8 @@ struct RoutingRequest {
   std::vector<PageHash> page_hashes;         // Of its full pages.
   std::optional<ExpertSignature> signature;  // Predicted.
   bool is_recovery = false;
-  // An orchestrator has refused it, and another has spare capacity.
+  // It has no time to queue: an orchestrator has refused it while another has
+  // spare capacity, or it is an urgent migration.
   bool is_redirected = false;
   // If false, another orchestrator's prefix counts as a cache miss.
   bool may_move_prefix = true;

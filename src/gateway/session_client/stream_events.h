@@ -18,6 +18,7 @@ enum class StreamGapCause {
 
 enum class SessionMoveCause {
   kSlow,
+  kVerySlow,
   kSilence,
   kResumption,
   kDisconnect,
@@ -36,11 +37,12 @@ struct StreamEvents {
                   "long gap",
                   {"gateway_pause", "failover", "link_silence", "orchestrator",
                    "ledger", "client"}),
-        session_moves(registry, "gateway_session_moves",
-                      "The sessions of gateway_failovers_total, by cause.",
-                      "session move",
-                      {"slow", "silence", "resumption", "disconnect", "drain",
-                       "isolation", "preemption", "failure"}) {}
+        session_moves(
+            registry, "gateway_session_moves",
+            "The sessions of gateway_failovers_total, by cause.",
+            "session move",
+            {"slow", "very_slow", "silence", "resumption", "disconnect",
+             "drain", "isolation", "preemption", "failure"}) {}
 
   EventLog<StreamGapCause> long_gaps;
   EventLog<SessionMoveCause> session_moves;
