@@ -170,6 +170,26 @@ TEST_F(GroupedPoolTest, OnlyUnusedLinksToOtherGroupsBecomeIdle) {
   EXPECT_TRUE(RunUntil(event_loop_, [&] { return !foreign.is_idle; }));
 }
 
+TEST_F(GroupedPoolTest, IdleLinkStaysAvailableUntilItsPeerCanAnswerACommand) {
+  FakeOrchestrator& foreign = *foreign_.back();
+  foreign.serves_kv_pages = true;
+  foreign.SetPrefillDelay(0);
+  ASSERT_TRUE(RunUntil(event_loop_, [&] { return foreign.is_idle; }));
+  OrchestratorLink* link =
+      fleet_.pool().SelectLink({}, ListOtherAddresses(foreign));
+  ASSERT_NE(link, nullptr);
+  // Between the silence limits of an active and an idle link of FakeFleet.
+  const TimePoint later_time = Clock::now() + std::chrono::minutes(10);
+  ASSERT_TRUE(link->IsAvailable(later_time));
+
+  link->CloseSession(1);
+
+  EXPECT_TRUE(link->IsAvailable(later_time));
+  foreign.SetPrefillDelay(0);
+  EXPECT_TRUE(
+      RunUntil(event_loop_, [&] { return !link->IsAvailable(later_time); }));
+}
+
 TEST_F(GroupedPoolTest, UsesOtherGroupsWhenItsOwnIsLostWithoutANewTable) {
   own_.clear();
 

@@ -42,9 +42,11 @@ OrchestratorLink::OrchestratorLink(boost::asio::io_context& event_loop,
 
 bool OrchestratorLink::HasRecentMessage(TimePoint now) const {
   const Connection* connection = client_.GetConnection();
-  return connection != nullptr &&
-         now - connection->last_receive_time() <=
-             (is_idle_ ? kSlowKeepaliveFactor : 1) * max_silence_;
+  if (connection == nullptr) return false;
+  const TimePoint receive_time = connection->last_receive_time();
+  const bool was_idle = is_idle_ || receive_time < activation_time_;
+  return now - receive_time <=
+         (was_idle ? kSlowKeepaliveFactor : 1) * max_silence_;
 }
 
 bool OrchestratorLink::IsAvailable(TimePoint now) const {
@@ -195,6 +197,7 @@ void OrchestratorLink::SetIdle(bool is_idle) {
   Connection* connection = client_.GetConnection();
   if (std::exchange(is_idle_, is_idle) == is_idle || connection == nullptr)
     return;
+  if (!is_idle) activation_time_ = Clock::now();
   connection->SetSlowKeepalives(is_idle);
   wire::SessionCommands message;
   message.set_is_idle(is_idle);

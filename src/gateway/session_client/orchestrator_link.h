@@ -161,6 +161,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   bool is_stall_logged_ = false;
   Duration unused_time_{};
   bool is_idle_ = false;
+  TimePoint activation_time_;  // The last time at which it stopped being idle.
   // Unlike an Abseil map, it iterates in the same order in every run.
   std::unordered_map<uint64_t, SessionObserver*> sessions_;
   wire::SessionCommands commands_;
