@@ -34,6 +34,15 @@ the six runs, so the times are rough; the call counts do not depend on that.
 
 The gaps cover only requests that arrived in the measured window, and in seed 2 most of those were refused.
 
+### Two further seconds at full size
+
+[The run of 0.8.0](full-size.md#the-run-of-080) had stalls of 5.0 s with a read timeout of 3 s. The client's timeout for a connection is 2 s, but a resume skips the lost address.
+No lease is awaited either. With one of three gateways frozen on one machine, the longest stall of 29 streams was 3.13 s, and 3.10 to 3.18 s with checkpoints that took 1 s. So I did not reproduce it. The code has two causes that fit:
+
+- That run's gateways answered 2.5% of all requests with 503 because of the ledger, and a resume then waits for `Retry-After`. See [the failover client](failover-client.md#refusals-beside-a-slow-primary).
+- Most resumes reach another group, whose link to the session's orchestrator is idle, and may be silent for over 1 s. The first command ended the idle state, which made such a link unavailable until its answer. A second
+  resume of the same batch then missed its detached session, and replayed the prompt and up to 20 paced tokens. The link now keeps its longer limit until the next message. That has a unit test, and was not measured.
+
 ## An old checkpoint
 
 Without a detached session, the tokens after the checkpoint must be decoded one by one. Four changes

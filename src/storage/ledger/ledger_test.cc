@@ -1,6 +1,7 @@
 #include "storage/ledger/ledger.h"
 
 #include "storage/ledger/ledger_fixture_testing.h"
+#include "storage/ledger/open_transaction_testing.h"
 #include "storage/ledger/schema.h"
 
 namespace moeserve {
@@ -254,6 +255,42 @@ TEST_F(LedgerTest, PeerRefusesABacklogOfRelayedCalls) {
     ASSERT_TRUE(RunUntil([&] { return !peer.ledger->IsCommitStalled(); }));
     EXPECT_EQ(count_served_calls(40), 5);
   }
+}
+
+TEST_F(LedgerTest, OwnCallWaitsBehindAtMostOneRelayedCall) {
+  options_.timeout = std::chrono::minutes(2);  // Longer than RunUntil().
+  Gateway& sender = AddGateway();
+  Gateway& peer = AddGateway();
+  const std::vector relayed_ownerships = {Accept(sender), Accept(sender)};
+  const Ownership ownership = Accept(peer);
+  std::vector<OpenTransaction> locks;
+  locks.reserve(relayed_ownerships.size());
+  for (const Ownership& relayed : relayed_ownerships) {
+    locks.emplace_back(options_.url, "SELECT FROM streams WHERE id = '" +
+                                         relayed.request_id + "' FOR UPDATE");
+  }
+  ASSERT_TRUE(RunUntil([&] { return !peer.ledger->IsCommitStalled(); }));
+  const auto reply_codes = std::make_shared<std::vector<StatusCode>>();
+  for (const Ownership& relayed : relayed_ownerships) {
+    wire::OwnerCall call;
+    wire::RequestProgress& progress = *call.add_progress();
+    progress.set_request_id(relayed.request_id);
+    progress.set_epoch(relayed.epoch);
+    progress.add_tokens(100);
+    peer.ledger->ServeRelayedCall(call, [reply_codes](const auto& reply) {
+      reply_codes->push_back(reply.status().code());
+    });
+  }
+  peer.ledger->Checkpoint(ownership, MakeTokens(2));
+  ASSERT_TRUE(RunUntil([&] {
+    return locks.front().HasWaiter() && peer.ledger->IsCommitStalled();
+  }));
+
+  locks.front().Commit();
+
+  EXPECT_TRUE(RunUntil([&] { return !peer.ledger->HasPendingWrites(); }));
+  EXPECT_THAT(*reply_codes,
+              ElementsAre(StatusCode::kOk, StatusCode::kUnavailable));
 }
 
 TEST_F(LedgerTest, CancelWaitsForAnOwnerThatReturnedAfterExpiry) {

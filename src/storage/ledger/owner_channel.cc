@@ -10,9 +10,8 @@ namespace {
 // Far above the time of a commit, and short enough for a cancel to end its
 // stream within 1 s.
 constexpr Duration kRelayDelay = std::chrono::milliseconds(300);
-// One call of each kind, as from one gateway that is cut off. A slow ledger
-// makes all gateways relay, and this one's calls must not expire behind theirs.
-constexpr int kMaxRelayedCallCount = 5;
+// One call of each kind, as from one gateway that is cut off.
+constexpr size_t kMaxRelayedCallCount = 5;
 
 }  // namespace
 
@@ -30,19 +29,32 @@ void OwnerChannel::Call(std::shared_ptr<const wire::OwnerCall> call,
 }
 
 void OwnerChannel::ServeRelayedCall(wire::OwnerCall call, Callback callback) {
-  if (IsInDoubt() || relayed_call_count_ == kMaxRelayedCallCount) {
-    return Post(
-        std::bind_front(std::move(callback),
-                        absl::UnavailableError("the ledger is unavailable")));
-  }
-  ++relayed_call_count_;
+  if (IsInDoubt() || relayed_calls_.size() == kMaxRelayedCallCount)
+    return RefuseCall(std::move(callback));
+  relayed_calls_.push_back({std::move(call), std::move(callback)});
+  if (relayed_calls_.size() == 1) SubmitRelayedCall();
+}
+
+void OwnerChannel::RefuseCall(Callback callback) {
+  Post(std::bind_front(std::move(callback),
+                       absl::UnavailableError("the ledger is unavailable")));
+}
+
+// A slow ledger makes all gateways relay. This gateway's own calls must not
+// expire behind theirs, so `worker_` has one of those at a time.
+void OwnerChannel::SubmitRelayedCall() {
   worker_.Submit<wire::OwnerReply>(
-      [call = std::move(call)](auto& connection) {
+      [call = std::move(relayed_calls_.front().call)](auto& connection) {
         return ExecuteOwnerCall(connection, call);
       },
-      [this,
-       callback = std::move(callback)](absl::StatusOr<wire::OwnerReply> reply) {
-        --relayed_call_count_;
+      [this](absl::StatusOr<wire::OwnerReply> reply) {
+        const Callback callback = std::move(relayed_calls_.front().callback);
+        relayed_calls_.pop_front();
+        if (IsInDoubt()) {
+          for (RelayedCall& queued : std::exchange(relayed_calls_, {}))
+            RefuseCall(std::move(queued.callback));
+        }
+        if (!relayed_calls_.empty()) SubmitRelayedCall();
         callback(std::move(reply));
       });
 }

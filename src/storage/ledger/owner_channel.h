@@ -61,7 +61,14 @@ class OwnerChannel {
     absl::Status direct_error;
   };
 
+  struct RelayedCall {
+    wire::OwnerCall call;
+    Callback callback;
+  };
+
   bool IsStalled(TimePoint now) const;
+  void RefuseCall(Callback callback);
+  void SubmitRelayedCall();
   void Submit(const std::shared_ptr<PendingCall>& pending, TimePoint now);
   void Relay(const std::shared_ptr<PendingCall>& pending);
   void FinishAttempt(const std::shared_ptr<PendingCall>& pending,
@@ -70,7 +77,8 @@ class OwnerChannel {
   const Ledger::Relay relay_;
   std::vector<std::shared_ptr<PendingCall>> pending_calls_;
   std::deque<TimePoint> submission_times_;  // Of the calls in `worker_`.
-  int relayed_call_count_ = 0;  // Those of other gateways, in `worker_`.
+  // Those of other gateways. The first is in `worker_`.
+  std::deque<RelayedCall> relayed_calls_;
   std::optional<TimePoint> renewal_time_;
   postgres::Worker worker_;
 };
