@@ -21,6 +21,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Passing nearer to saturation](design/bursts-and-overload.md)
 - [The cost of an expert call](design/call-cost.md)
 - [Cells](design/cells.md)
+- [The ledger's cost at 30,000 streams](design/checkpoint-cost.md)
 - [A transaction checks its own preconditions (G1)](design/claim-checks.md)
 - [The client endpoint](design/client-endpoint.md)
 - [Running the generated deployment on many machines](design/cluster-runner.md)
