@@ -198,6 +198,14 @@ def test_error_event_needs_a_cause(node, kind, error_code, expected_rules):
                                faults=[make_fault(node, kind, 99, 110)]) == expected_rules
 
 
+@pytest.mark.parametrize("tenant, body, expected_rules", [
+    (-1, {"logprobs": 2}, set()), (0, {"logprobs": 2}, {"interrupted"}), (-1, {}, {"interrupted"})])
+def test_only_a_reread_of_logprobs_may_be_throttled(tenant, body, expected_rules):
+    reread = make_exchange("resume", 101, error_code="rate_limit_exceeded")
+    assert find_violated_rules(make_stream(), reread, tenant=tenant,
+                               body={"stream": True} | body) == expected_rules
+
+
 @pytest.mark.parametrize("kind", ["kill", "partition"])
 @pytest.mark.parametrize("start_time, expected_rules", [(101, set()), (101.1, {"checkpoint age"})])
 def test_checkpoint_is_at_most_one_second_old(kind, start_time, expected_rules):

@@ -11,6 +11,7 @@ from faults.time_bounds import (CHECKPOINT_LIMIT_SECONDS, ELECTION_LIMIT_SECONDS
                                 EXPIRY_LIMIT_SECONDS, HEARTBEAT_SECONDS, KEEP_ALIVE_LIMIT_SECONDS,
                                 LEDGER_RECOVERY_SECONDS, OUTCOME_LIMIT_SECONDS, interrupts_stream)
 from faults.wait_checks import check_waits
+from faults.workload import TENANT_LIMITS, UNLIMITED
 
 # A block is released within 0.25 s after its idle timeout, and then reported.
 RELEASE_DELAY_SECONDS = 1
@@ -19,7 +20,7 @@ RELEASE_DELAY_SECONDS = 1
 def check_request_times(bounds, request):
     yield from check_waits(bounds, request)
     for response in request.generations:
-        if not request.is_suspension(response.error):
+        if not (request.is_suspension(response.error) or is_throttled_reread(request, response)):
             yield from check_interruption(bounds, response)
     yield from check_cancel_time(bounds, request)
     if request.row:
@@ -68,6 +69,13 @@ def check_keep_alive(bounds, request):
             yield from bounds.check_bound(
                 "keep-alive", max(end - start for start, end in itertools.pairwise(times)),
                 KEEP_ALIVE_LIMIT_SECONDS)
+
+
+def is_throttled_reread(request, response):
+    """A later connection that must generate logprobs again counts toward its tenant's quota."""
+    return (response.error is not None and response.error["code"] == "rate_limit_exceeded"
+            and TENANT_LIMITS[request.tenant] != UNLIMITED and "logprobs" in request.body
+            and len(request.generations) > 1)
 
 
 def check_interruption(bounds, response):
