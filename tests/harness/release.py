@@ -111,7 +111,9 @@ def main():
     output_directory = Path(sys.argv[1])
     output_directory.mkdir()
     with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(directory, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
+        # The ledger stores its retention periods, and later ignores those of the flags.
+        cluster = Cluster(directory, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS,
+                          gateway_flag=RETENTION_FLAGS)
         try:
             record_cluster(cluster.start(), output_directory)
         finally:
