@@ -105,3 +105,13 @@ That is about the ledger's backlog, so the check may have read them before their
 - Find the gaps over 500 ms. With the refusals gone they alone would still fail the run.
 - Halve the checkpoints' cost, or append them to a log. The bound ends the refusals, not the saturation. Keep controllers off the ledger's hosts.
 - Keep the planner from splitting cohorts when its calls are what lengthens the round trips.
+
+## The last runs of 0.8.0
+
+### Questions
+
+One machine has no tunnel and no hypervisor between its nodes, and has never shown the gaps over 500 ms.
+
+4. Does a path between two VMs stall for that long while both VMs run? A UDP probe on each of about 50 VMs answers that beside a load.
+5. Where do the gaps arise, once gateways and orchestrators count them by cause, and [where does the time go](where-the-time-goes.md)? That takes the gateway groups and cells of about 100 workers.
+6. With the fixes, are 30,000 streams 99% good for five minutes? That takes the full size.
