@@ -115,3 +115,23 @@ One machine has no tunnel and no hypervisor between its nodes, and has never sho
 4. Does a path between two VMs stall for that long while both VMs run? A UDP probe on each of about 50 VMs answers that beside a load.
 5. Where do the gaps arise, once gateways and orchestrators count them by cause, and [where does the time go](where-the-time-goes.md)? That takes the gateway groups and cells of about 100 workers.
 6. With the fixes, are 30,000 streams 99% good for five minutes? That takes the full size.
+
+### 44 workers
+
+Zen 3, eight gateway processes, commit 280a0130, 29 core-hours. 280 requests/s overloaded them: a third was refused, and 97.7% of the admitted requests were good, at 91 tokens/s per core.
+No stream had a gap over 500 ms in the window, and none of the probe's 25 packets a second on each VM took over 150 ms. So the tunnel does not stall a path by itself.
+
+### 219 workers, with the causes counted
+
+The half-size cluster was skipped: the gaps had not shown on 44 workers, and the budget allowed two full-size ones. Commit eaa8fdac, on 219 eight-core workers, 22 gateway hosts with two processes each,
+and three eight-core ledger hosts: 1,872 cores, all Zen 5, with 8% of steal time. The controllers ran on two eight-core gateway hosts. It took 308 core-hours, of which 92 were the start of the VMs.
+
+| Requests/s | Streams | Result |
+|---|---|---|
+| 1,550, for 100 s after a ramp of 55 s | 27,200 | **99.53% good**, at 162 tokens/s per core. 0.33% had a gap over 500 ms, 0.13% missed the mean gap, and none was refused. No violation |
+| 1,690, after a ramp of 25 s | 29,000, rising to 33,000 | One shard missed 3.9% in the first 51 s of the window, in bursts. I stopped it to save the budget, so it has no report or checks |
+
+The ledger refused nothing, with a quarter of the primary's host idle at 1,690 requests/s.
+
+**The gaps are whole passes on one VM.** In nearly all of them, 8 to 22 of a pass's 24 layers were slow, in the network and not on the expert host. They come in episodes of seconds, also on workers that run only a probe.
+I had suspected migrations, which caused none of the 1,344 long gaps in the window. [Long gaps](long-gaps.md) has the analysis.
