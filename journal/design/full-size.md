@@ -135,3 +135,7 @@ The ledger refused nothing, with a quarter of the primary's host idle at 1,690 r
 
 **The gaps are whole passes on one VM.** In nearly all of them, 8 to 22 of a pass's 24 layers were slow, in the network and not on the expert host. They come in episodes of seconds, also on workers that run only a probe.
 I had suspected migrations, which caused none of the 1,344 long gaps in the window. [Long gaps](long-gaps.md) has the analysis.
+
+### A cluster that could not answer
+
+The next 256 VMs were all Zen 3, whose [limit](where-the-time-goes.md#the-least-cores) for this load is about 1,600 cores before any idle time. I gave them back unused. That cost 173 core-hours, 52 of them for a command that checked whether some had VNNI.
