@@ -139,3 +139,29 @@ I had suspected migrations, which caused none of the 1,344 long gaps in the wind
 ### A cluster that could not answer
 
 The next 256 VMs were all Zen 3, whose [limit](where-the-time-goes.md#the-least-cores) for this load is about 1,600 cores before any idle time. I gave them back unused. That cost 173 core-hours, 52 of them for a command that checked whether some had VNNI.
+
+### 220 workers on a slow network
+
+Commit bf9b4842, on 1,914 cores of Zen 4; the gateway hosts had six. It took 319 core-hours. A worker's round trips averaged 3.5 ms at 600 requests/s and 4.3 ms at 1,500, with 13 to 15% of steal time.
+24 of the latter are 103 of the 120 ms, so **this cluster could not pass**, and the budget allowed no other.
+
+| Requests/s | Streams | Result |
+|---|---|---|
+| 1,500, after a ramp of 18 s from a cold start | 21,000 | Half missed, as refusals and mean gaps. I stopped it after 75 s, so it has no report or checks |
+| 600, for 60 s | 10,500 | 98.5% good: 1.27% had a gap over 500 ms, and 0.19% missed the mean gap |
+| A step from 600 to 1,500, for 35 s after the faults below | 26,600 at the end | 53 to 65% good; 19 to 23% were refused from 20 s on |
+
+| Lost at 600 requests/s | Result | Target |
+|---|---|---|
+| A worker | Stalls of at most 0.67 s, for 13 streams | 1.5 s |
+| A gateway host | 528 stalls of up to 3.9 s, of which 3 s are the clients' read timeout | 0.5 s after the resume |
+| The ledger's primary | 1,704 late first tokens, which is 2.8 s of arrivals, and no refusal | 5 s, and no refusal |
+| A tenth of the workers, cut off | 943 stalls of up to 3.7 s. 99.6% of the requests from 5 to 10 s later were good, and 98.4% of the next 5 s | 99% within 5 s |
+
+Order and bills were checked for 26 million tokens and 541 resumes, and 1,200 streams were compared with the reference, without a violation.
+
+[Urgent migration](long-gaps.md#urgent-migration) moved 13.5% of the window's streams, and raised the prefill by 31%. Long gaps still hit 1.27% of them, although only 1.1 times each, against 2.6 before.
+The clusters differ too much to say what it gains.
+
+7. Does urgent migration pay on real VMs? Only they have the real episodes. On 56 workers, three gateways run with it and three without, so both see the same ones.
+8. What is the goodput per core of 16 VMs, alternated with 0.7.0?
