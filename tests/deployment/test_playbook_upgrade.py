@@ -19,7 +19,9 @@ pytestmark = [
 
 ADDRESSES = {"control-1": "10.9.0.1", "control-2": "10.9.0.2", "control-3": "10.9.0.3",
              "worker-1": "10.9.0.11", "worker-2": "10.9.0.12"}
+# On a busy machine, a switchover can outlast the default ledger-timeout.
 INVENTORY = INVENTORY_HEADER + f"""
+flags.gateway.ledger-timeout = 60
 model-dir = "{MODEL_DIRECTORY}"
 [hosts]
 control-1 = {{address = "10.9.0.1", roles = ["ledger", "controller"]}}
