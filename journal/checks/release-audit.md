@@ -38,7 +38,7 @@ run_faults --output-directory failover --seed 7 --deployment --time-bounds --cli
 | | 8396c321 | 62,980 | 0 |
 | | a8de09e5 | 66,278 | **1** |
 | `autoscaling` | 280a0130, c2e7ec86, a8de09e5 | 9,384; 9,761; 9,841 | 0 |
-| `upgrade` | The same | About 6,200 each | 0 |
+| `upgrade` | The same, and 87c536e5 | About 6,200 each | 0 |
 | `features` | 280a0130 | 4,911 | **2**, of the checker |
 | | c2e7ec86, a8de09e5 | 4,527 in the last | 0 |
 | `deployed`; `pairs` | 280a0130 | 10,823; 1,782 | **56**; **22**, all of the checker |
@@ -51,7 +51,7 @@ run_faults --output-directory failover --seed 7 --deployment --time-bounds --cli
   with `test_new_keys.py`: a fix would turn the 401 of wrong keys into 503 during outages, and there was no time to test that.
 - **A cancel inside an imported model's `<tool_call>` returns that part as content.** `max_tokens` gives the same text in the reference, so only the manual and the checker changed.
 - **`audit`'s `silent_ending`.** A repeat with a 2 kB receive buffer, in a client process that stalled for up to 5.7 s, read 61 tokens in 18 s. It was dropped 2 s after a cancel, and billed 61 tokens.
-  That matches the reset of a client that stops reading, which the rule allows only if the pause was deliberate. No packet trace confirms it, and the rule is unchanged.
+  That matches the documented reset of a cancelled request with unacknowledged tokens, which the rule allows only if the pause was deliberate. No packet trace confirms it, and the rule is unchanged.
 - **`audit`'s `underbilled`.** The gateway was lost with its disk about 1 s after it accepted the request. The stalled client read 20 tokens 5 s later, and 1 was billed.
   The rule assumes that a token is read within 1 s of its arrival. It is unchanged too. Of the attempts of the 57 `never_completed` requests, 95% never connected.
 - **TLS handshakes take about two thirds of a client process's time,** and a timeout is retried after 0.2 s, so a starved client does not recover by itself.
@@ -61,7 +61,7 @@ run_faults --output-directory failover --seed 7 --deployment --time-bounds --cli
 | Change | Effect |
 |---|---|
 | A new tenant may get 401 only until its gateway can have reached the ledger. Capped tenants' statuses are checked too | Stricter |
-| The playbook's upgrade runs with the default `ledger-timeout` | Stricter. In six runs, the longest wait for a status was 1.2 s |
+| The playbook's upgrade with the default `ledger-timeout` | Reverted, so the test keeps 60 s. Six runs with the default passed, and waited at most 1.2 s for a status; none ran beside the whole suite |
 | `invalid_json`; tools on the imported model | New. The rule's first version validated the prompt of `echo` too |
 | A refusal may take 11 s with `--deployment` | Looser, as documented. It stays 6 s otherwise |
 | A cancel may end inside the text marker, with exactly its tokens' text | Looser |
@@ -82,9 +82,12 @@ All 130 ran at 280a0130, before the later changes to the ledger and the gateway.
 | operator/01, 02 and 04 | They pass with the expectation of a union, and with `--unverified-keys=keep` |
 | operator/08 | Its restore is now refused, as documented. No request of one tenant reached the other |
 
+At 87c536e5, 38 scripts of billing, delivery and open ran again, and passed. billing/05 needed a still longer prompt.
+
 ## Installation
 
 At 280a0130, `make run JOBS=6` in a fresh clone built in under 5 minutes, verified its sample, answered its printed `curl` command, and stopped on Ctrl-C.
+At 219b76ad it passed again in that clone. The unpacked `.deb` and `.tar.gz` of that commit each verified the sample outside the checkout, as `nobody`.
 
 ## An earlier run on seven VMs
 
