@@ -55,6 +55,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Auditing the promises from outside](design/fault-harness.md)
 - [The run on 247 machines](design/full-size.md)
 - [Gaps over 500 ms](design/long-gaps.md)
+- [The figures of release 0.8.0](design/release-figures.md)
 - [Where the time goes at full size](design/where-the-time-goes.md)
 - [Fairness and CPU time in the gateway](design/gateway-fairness.md)
 - [Goodput per core on one machine](design/goodput-per-core.md)
