@@ -36,6 +36,29 @@ were on Zen 5, whose cores are about three times as fast, so the new misses do n
 Not run: `autoscaling`, `block-size`, `skew` on `large`, short noisy requests, three cases of `replica-stability`, `office-day` without
 locality, and the ledger's growth.
 
+One more pair on the third VM ran five of the scenarios that had missed, with each version's own binary. 0.7.0 missed `fairness` and
+`memory-budget` by as much, and both passed `kv-memory` and `stalling-host`. In `tail-latency --rate 2.9 --time-scale 0.35`, the baselines had
+29 (0.7.0) and 31 of 33 good requests, and the misses were refusals; both had 32 with the fault. Without the defense, 21.4% and 18.4% of
+the tokens stalled. `skew`, `topic-collapse`, `overload` and the others were not run on 0.7.0.
+
+## Saturated workloads
+
+Seeds were 83000 to 83002. In each pair 0.7.0 ran first. Steal time was 0.70, 0.43 and 0.01% for it, and 2.34, 0.01 and 0.03% for 280a0130.
+The VM was much slower during the first pair. In the other two, 280a0130 lost all 14 comparisons, by 1 to 25%, mostly through more refusals:
+
+| Refused requests, second and third pair | 0.7.0 | 280a0130 |
+|---|---|---|
+| `peak` | 52, 21 | 116, 41 |
+| `chat` | 52, 90 | 161, 146 |
+| `non-streaming` | 31, 59 | 132, 84 |
+
+The cases of a run share the VM's speed at that time, so these are two samples and not 14. Against a regression: the searches were equal,
+and 280a0130 was ahead in the closed loop that calibrated the first VM (167 against 148, at the same time on two halves). For one: in
+`multi-turn`, its median first token took 270 ms against 125, and its median gap 43 ms against 27. So admission or pacing near saturation
+is where I would look. I did not bisect.
+
+The one machine served every request of its third run, so 61% is an upper bound for the workers in that pair. 0.7.0 has no such layout.
+
 ## The peer
 
 It was not measured again, because its source was not available on these VMs. At a2a073b, in closed loops on 8 cores with
