@@ -45,3 +45,5 @@ The new unit tests passed 10 or 15 times each, the new cluster tests 4 times (`t
 
 The kernel has no netem, so slow networks were only simulated. Idle links and the reports of abandoned streams differ only with groups of gateways, from 42 orchestrators on:
 those changes were read, and only their own tests ran. No run had time rules, so the delay of overdue acknowledgements was not measured.
+
+The first full test run then failed `test_long_gap_names_the_paused_node[expert-host]`: the freeze fell into a block load, which is a cause of its own. The test now loads its blocks first, with the same assertions.

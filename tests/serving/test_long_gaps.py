@@ -23,7 +23,10 @@ SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.001"]
 def test_long_gap_names_the_paused_node(start_cluster, role, expected_lines):
     cluster = start_cluster(orchestrators=1, expert_hosts=1, expert_host_flag=SLOW_CALL_FLAGS,
                             orchestrator_flag=["--first-token-limit=1000"])
-    stream = cluster.make_client().open_stream(LONG_BODY | {"max_tokens": 200}).read_tokens(10)
+    body = LONG_BODY | {"max_tokens": 200}
+    # Loads every block of this request; a freeze during a load has the cause block_load.
+    cluster.make_client().open_stream(body).read_to_end()
+    stream = cluster.make_client().open_stream(body).read_tokens(10)
 
     with freeze_processes([process["pid"] for process in cluster.get_processes(role)]):
         time.sleep(FREEZE_SECONDS)
