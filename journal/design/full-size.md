@@ -165,3 +165,28 @@ The clusters differ too much to say what it gains.
 
 7. Does urgent migration pay on real VMs? Only they have the real episodes. On 56 workers, three gateways run with it and three without, so both see the same ones.
 8. What is the goodput per core of 16 VMs, alternated with 0.7.0?
+
+### Urgent migration on 56 workers
+
+Zen 4, commit 219b76ad, 270 requests/s for 420 s, 86 core-hours. Three gateways ran a build without 29db1462.
+
+| Gateways | Long gaps caused by a worker | Migrations |
+|---|---|---|
+| Without urgent migration | 827, 678, 670 | 2,172, 2,131, 2,192 |
+| With it | 224, 280, 254 | 3,681, 3,509, 3,648 |
+
+So it removes 65% of those gaps, for 67% more migrations, and stays. That counts gaps, not streams, so the gain in good requests is smaller: on the gateways without pauses, 338 streams had a long gap with it, and 488 without.
+The run as a whole was **87.4% good**, without a violation. Three of the six gateway VMs had 44 to 52% of steal time, and one of those had 60% of the misses that gateways counted.
+
+### Sixteen machines against 0.7.0
+
+[scale.md](../../docs/scale.md#sixteen-machines) has the figures; it took 30 core-hours. The releases had their own gateway, ledger and load hosts, and shared the workers.
+The order was 0.8.0, 0.7.0, and so on. Steal time moved between 2 and 12% from run to run and was not equal for the two, so the 1.4 times of the medians is weak evidence.
+
+### What stands in the way
+
+30,000 streams for five minutes at 99% has still not passed. Of four full-size clusters, one had Zen 3 cores and one had round trips of 4.3 ms. The better of the other two passed 9% under the size, and missed 2.4% at 10% over it.
+I gave that one back with budget left, to keep a run for the fixes, and did not get an equal one again. 1,630 requests/s on it might have passed.
+
+- Round trips take 67 to 103 of the 120 ms, so a VM that loses cores fails its streams. Fewer hops need [pairs](worker-pairs.md), which lost under load.
+- Nothing moves a stream, or new connections, off a starved gateway.

@@ -97,7 +97,7 @@ moeserve bench --scenario autoscaling --time-scale 0.1 --prompt-mean 300 --outpu
 
 ### On 16 machines
 
-One run of commit cbfc4e8 on the four-core VMs of [scale.md](../../docs/scale.md#method), with `--worker-stop-delay=40` and `--worker-start-time=20`.
+One run of commit cbfc4e8 on the four-core VMs of scale.md, as of 0.7.0, with `--worker-stop-delay=40` and `--worker-start-time=20`.
 A stop killed a worker's processes, and a start took about 20 s.
 
 | Requests/s | Workers | Result |

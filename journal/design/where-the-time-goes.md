@@ -138,3 +138,18 @@ So twice the limit is out of reach on these VMs. Even with no idle time, a token
 1. Keep streams off VMs with a history of steal time, and then run fewer workers. Whether the same load passes on fewer is not measured.
 2. Fewer bytes for each token, now 50 kB, of which three quarters are prefill.
 3. The kernels, which are at 1.5 times their limit.
+
+## After urgent migration, on a slower cluster
+
+Commit bf9b4842 on 244 Zen 4 machines, [one run](full-size.md#220-workers-on-a-slow-network). The hardware differs, so this shows a second limit, and not the change's gain. The core limit was not counted for Zen 4.
+
+| | 600 requests/s, 60 s | 15 to 35 s after a step to 1,500 |
+|---|---|---|
+| Streams; good | 10,500; 98.5% | 26,000; 58% |
+| Workers' decode call, ms: median; 90%; last | 3.6; 5.2; 11.9 | 4.0 for the first tenth; 7.8 for the last |
+| Mean gap; its network part; the least, at the best round trips, ms | 92; 74; 55 | 120; about 100; 78 |
+| First token, p50 and p99; any gap, p50 and p99, ms | 330, 844; 87, 175 | |
+| Workers' core time: computing; sending; on disk; stolen; idle | 23%; 13%; 0%; 13%; 51% | The first 90%: 40%; 14%; 0%; 10%; 36% |
+| The last tenth | | 35% stolen, and 14 streams each, against 251 in the first tenth |
+
+The last workers were again slower VMs. The cluster stopped scaling with a third of its cores idle, because the load itself raised the mean round trip from 3.5 to 4.2 ms. The first tenth of the workers was 79% busy.

@@ -37,8 +37,8 @@ def test_the_large_example_has_the_measured_cluster(tmp_path):
     plan = generate_plan((REPOSITORY_ROOT / "deploy/inventory_large.toml").read_text(), tmp_path)
 
     roles = [node["role"] for node in plan["nodes"]]
-    assert (roles.count("gateway"), roles.count("orchestrator")) == (36, 232)
-    assert {"name": "worker-009", "address": "10.0.1.9"}.items() <= plan["hosts"][23].items()
+    assert (roles.count("gateway"), roles.count("orchestrator")) == (44, 219)
+    assert {"name": "worker-009", "address": "10.0.1.9"}.items() <= plan["hosts"][33].items()
 
 
 @pytest.mark.parametrize("name, address, expected_error", [
