@@ -47,4 +47,4 @@ The kernel has no netem, so slow networks were only simulated. Idle links and th
 those changes were read, and only their own tests ran. No run had time rules, so the delay of overdue acknowledgements was not measured.
 
 The first full test run then failed `test_long_gap_names_the_paused_node[expert-host]`: the freeze fell into a block load, which is a cause of its own. The test now loads its blocks first, with the same assertions.
-The second failed `test_status_command_prints_table_and_json`, which read the table before a gateway's heartbeat had named the controller. It now waits for that entry, with the same assertions.
+The second failed `test_status_command_prints_table_and_json`, on the controller's row. Waiting for that row still failed once in 147 runs, and I kept no output of it. By the code, a gateway's first heartbeat can precede the controller's identity, so that the row has no release yet. The test now waits for the release, with the same assertions.
