@@ -35,8 +35,8 @@ NINJA := ninja -j $(JOBS)
 NO_ASLR := setarch --addr-no-randomize
 INSTALL := tools/install_packages.sh
 
-# The rolling upgrade's test starts on this commit, which is 0.7.0.
-PREVIOUS_RELEASE := 68ae2b6
+# The rolling upgrade's test starts on this commit, which is 0.8.0.
+PREVIOUS_RELEASE := 163c810c
 # A source archive has no history, and Debian has no micromamba. The tests that
 # need them are then reported as skipped.
 PREVIOUS_BINARY = $(shell git cat-file -e $(PREVIOUS_RELEASE) && \
