@@ -14,12 +14,13 @@ bool DetachedSessions::Add(std::unique_ptr<Session> session, TimePoint now) {
   return true;
 }
 
-std::unique_ptr<Session> DetachedSessions::Take(const std::string& request_id,
-                                                TenantId tenant, int position) {
+std::unique_ptr<Session> DetachedSessions::Take(
+    const std::string& request_id, const SequenceRequest& request) {
   auto entry = entries_.extract(request_id);
   if (!entry) return nullptr;
   std::unique_ptr<Session> session = std::move(entry.mapped().session);
-  if (!session->CanAttach(position) || session->tenant() != tenant) {
+  if (!session->CanAttach(request.known_tokens.size()) ||
+      !session->HasSameOutput(request)) {
     return nullptr;
   }
   return session;

@@ -19,10 +19,10 @@ class DetachedSessions {
   // Keeps `session`, and returns true, if it has finished its prefill.
   bool Add(std::unique_ptr<Session> session, TimePoint now);
 
-  // Removes the session of a request. Returns it if it belongs to `tenant` and
-  // can be attached at `position`, and otherwise null.
-  std::unique_ptr<Session> Take(const std::string& request_id, TenantId tenant,
-                                int position);
+  // Removes the session of `request_id`. Returns it if it has the output of
+  // `request` and can continue after its known tokens, and otherwise null.
+  std::unique_ptr<Session> Take(const std::string& request_id,
+                                const SequenceRequest& request);
 
   // Frees KV memory after kDetachedSessionLifetime, and tokens after
   // kDetachedTokenLifetime.

@@ -202,10 +202,6 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
       connection_->GetQueuedByteCount() > kMaxRecoveryBacklogBytes) {
     return absl::UnavailableError("the gateway has too many unread tokens");
   }
-  if (auto session = dependencies_.detached_sessions.Take(
-          start.request_id(), start.tenant_id(), start.known_tokens_size())) {
-    return session;
-  }
   ASSIGN_OR_RETURN(GenerationRequest generation,
                    ConvertFromWire(start.request()));
   SequenceRequest request{
@@ -225,6 +221,10 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
       .publication_time = start.publication_time(),
       .prefix_source = start.prefix_source(),
       .is_fork = start.is_fork() && start.is_recovery()};
+  if (auto session =
+          dependencies_.detached_sessions.Take(start.request_id(), request)) {
+    return session;
+  }
   if (dependencies_.on_long_gap) {
     request.on_long_gap =
         std::bind_front(dependencies_.on_long_gap, start.request_id());

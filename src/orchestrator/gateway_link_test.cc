@@ -6,6 +6,7 @@
 #include "model/model_testing.h"
 #include "net/rpc/fake_connection_testing.h"
 #include "orchestrator/execution/local_expert_client_testing.h"
+#include "protocol/session/conversion.h"
 #include "protocol/session/limits.h"
 
 namespace moeserve {
@@ -60,13 +61,49 @@ TEST_F(GatewayLinkTest, RemovesDetachedSessionThatLacksMemoryToContinue) {
                                 [](const ExpertSignature& /*counts*/) {}},
       nullptr);
   wire::SessionCommands commands;
-  commands.add_commands()->mutable_start()->set_request_id("request");
+  wire::StartSession& start = *commands.add_commands()->mutable_start();
+  start.set_request_id("request");
+  *start.mutable_request() = ConvertToWire(sequence.request.generation);
 
   ASSERT_OK(link->HandleFrame(
       {MessageType::kSessionCommands, SerializeMessage(commands)}));
 
   EXPECT_EQ(link->GetSessionCount(), 0);
   EXPECT_EQ(kv_cache_.pool().used_page_count(), 0);
+}
+
+TEST_F(GatewayLinkTest, DetachedSessionContinuesOnlyARequestWithItsOutput) {
+  const SequenceRequest kept_request{
+      .tenant = 1,
+      .generation = {.prompt = {1, 2}, .max_tokens = 3, .ignore_eos = true}};
+  const auto can_take = [&](void (*change_request)(SequenceRequest&)) {
+    auto session =
+        Session::Start(scheduler_, tokenizer_, "id", kept_request).value();
+    std::vector<TokenId> tokens;
+    session->Attach(0, {.on_admission = [](int /*cached_token_count*/) {},
+                        .on_token =
+                            [&](int /*position*/, const SampledToken& token,
+                                FinishReason /*reason*/) {
+                              tokens.push_back(token.token);
+                            }});
+    RunUntil([&] { return tokens.size() == 3; });
+    EXPECT_TRUE(detached_sessions_.Add(std::move(session), Clock::now()));
+    SequenceRequest request = kept_request;
+    request.known_tokens = {tokens[0]};
+    change_request(request);
+    const bool is_taken = detached_sessions_.Take("id", request) != nullptr;
+    EXPECT_THAT(detached_sessions_.ListRequestIds(), testing::IsEmpty());
+    return is_taken;
+  };
+
+  EXPECT_TRUE(can_take([](auto& request) { request.is_recovery = true; }));
+  EXPECT_FALSE(can_take([](auto& request) { ++request.tenant; }));
+  EXPECT_FALSE(can_take([](auto& request) { ++request.known_tokens[0]; }));
+  EXPECT_FALSE(can_take([](auto& request) { ++request.generation.prompt[1]; }));
+  EXPECT_FALSE(
+      can_take([](auto& request) { ++request.generation.sampling.seed; }));
+  EXPECT_FALSE(
+      can_take([](auto& request) { request.generation.stop_tokens = {5}; }));
 }
 
 TEST_F(GatewayLinkTest, IdleLinkGetsFewerReportsUntilItsNextCommands) {
@@ -203,8 +240,10 @@ TEST_F(GatewayLinkTest, ReattachesInBoundedFramesAsFastAsTheGatewayReads) {
                     {.on_admission = [](int /*cached_token_count*/) {},
                      .on_token = [&](auto&&... /*token*/) { ++token_count; }});
     RunUntil([&] { return token_count == kTokenCount; });
-    ASSERT_TRUE(detached_sessions_.Add(std::move(session), Clock::now()));
     wire::StartSession& start = *commands.add_commands()->mutable_start();
+    *start.mutable_request() =
+        ConvertToWire(session->sequence().request.generation);
+    ASSERT_TRUE(detached_sessions_.Add(std::move(session), Clock::now()));
     start.set_session_id(commands.commands_size());
     start.set_request_id(request_id);
     start.set_is_recovery(true);

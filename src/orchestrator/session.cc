@@ -1,6 +1,9 @@
 #include "orchestrator/session.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "protocol/session/conversion.h"
 
 namespace moeserve {
 namespace {
@@ -26,8 +29,8 @@ absl::StatusOr<std::unique_ptr<Session>> Session::Start(
       return absl::InvalidArgumentError("known_tokens includes the last token");
     }
   }
-  std::unique_ptr<Session> session(new Session(
-      scheduler, std::move(request_id), request.tenant, std::move(decoder)));
+  std::unique_ptr<Session> session(new Session(scheduler, std::move(request_id),
+                                               request, std::move(decoder)));
   // A resume may start before them. Their logprobs are unknown.
   if (!request.generation.has_logprobs()) {
     session->first_position_ = 0;
@@ -53,11 +56,12 @@ absl::StatusOr<std::unique_ptr<Session>> Session::Start(
   return session;
 }
 
-Session::Session(Scheduler& scheduler, std::string request_id, TenantId tenant,
-                 OutputDecoder decoder)
+Session::Session(Scheduler& scheduler, std::string request_id,
+                 const SequenceRequest& request, OutputDecoder decoder)
     : scheduler_(scheduler),
       request_id_(std::move(request_id)),
-      tenant_(tenant),
+      tenant_(request.tenant),
+      generation_hash_(HashGenerationRequest(request.generation)),
       decoder_(std::move(decoder)),
       first_position_(decoder_.token_count()) {}
 
@@ -65,6 +69,19 @@ Session::~Session() { ReleaseSequence(); }
 
 void Session::ReleaseSequence() {
   if (sequence_) scheduler_.ReleaseSequence(*std::exchange(sequence_, nullptr));
+}
+
+bool Session::HasSameOutput(const SequenceRequest& request) const {
+  const int end_position =
+      std::min<int>(request.known_tokens.size(), token_count());
+  for (int position = first_position_; position < end_position; ++position) {
+    if (request.known_tokens[position] !=
+        tokens_[position - first_position_].token) {
+      return false;
+    }
+  }
+  return request.tenant == tenant_ &&
+         HashGenerationRequest(request.generation) == generation_hash_;
 }
 
 bool Session::CanAttach(int position) const {

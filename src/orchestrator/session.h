@@ -33,6 +33,10 @@ class Session {
       SequenceRequest request);
   ~Session();
 
+  // Returns true if `request` has the session's tenant and generation, and its
+  // known tokens agree with the session's. A request id does not imply that.
+  bool HasSameOutput(const SequenceRequest& request) const;
+
   // Returns true if `position` is that of a token that the session has
   // generated, or of its next one.
   bool CanAttach(int position) const;
@@ -51,13 +55,12 @@ class Session {
   bool has_generated_token() const { return has_generated_token_; }
   int token_count() const { return decoder_.token_count(); }
   const std::string& request_id() const { return request_id_; }
-  TenantId tenant() const { return tenant_; }
   bool has_sequence() const { return sequence_ != nullptr; }
   Sequence& sequence() const { return *sequence_; }
 
  private:
-  Session(Scheduler& scheduler, std::string request_id, TenantId tenant,
-          OutputDecoder decoder);
+  Session(Scheduler& scheduler, std::string request_id,
+          const SequenceRequest& request, OutputDecoder decoder);
 
   bool HandleToken(const SampledToken& token);
   void HandleFailure(const absl::Status& status);
@@ -67,6 +70,7 @@ class Session {
   Scheduler& scheduler_;
   const std::string request_id_;
   const TenantId tenant_;
+  const uint64_t generation_hash_;
   OutputDecoder decoder_;
   int first_position_;
   bool has_generated_token_ = false;

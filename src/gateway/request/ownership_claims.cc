@@ -28,7 +28,7 @@ RequestContent RestoreContentFromRepeat(const RequestRecord& record,
 
 void OwnershipMachine::Handle(PostReceived event) {
   content_ = std::move(event.content);
-  post_header_ = content_.header;
+  is_post_ = true;
   idempotency_key_ = std::move(event.idempotency_key);
   is_array_prompt_ = event.is_array_prompt;
   new_request_error_ = std::move(event.new_request_error);
@@ -49,9 +49,10 @@ void OwnershipMachine::Handle(ResumeReceived event) {
 }
 
 void OwnershipMachine::StartNewRequest() {
-  state_ = AwaitingAdmission{};
   is_recorded_ = false;
-  content_.header = post_header_;
+  if (new_request_error_) return Fail(*new_request_error_);
+  if (post_content_) content_ = *std::exchange(post_content_, std::nullopt);
+  state_ = AwaitingAdmission{};
   actions_.emplace_back(StartGeneration{});
 }
 
@@ -60,7 +61,6 @@ void OwnershipMachine::HandleLookup(
   if (record.ok()) return PrepareTakeover(*record);
   if (!is_keyed() || !absl::IsNotFound(record.status()))
     return Fail(ConvertLedgerError(record.status()));
-  if (new_request_error_) return Fail(*new_request_error_);
   StartNewRequest();
 }
 
@@ -81,6 +81,7 @@ void OwnershipMachine::PrepareTakeover(const RequestRecord& record) {
                                   : content->generation.GetMaxPositionCount();
   if (start_position_ > max_token_count)
     return Fail(MakePastEndError(start_position_, max_token_count));
+  if (is_post() && !post_content_) post_content_ = std::move(content_);
   content_ = *std::move(content);
   is_recorded_ = true;
   previous_error_ = record.error;
@@ -132,6 +133,7 @@ void OwnershipMachine::Handle(const ClaimReturned& event) {
 
 void OwnershipMachine::HandleTakeover(const Claim& claim) {
   const RequestRecord& record = claim.record;
+  post_content_.reset();
   usage_ = ConvertUsage(record.usage);
   if (claim.ownership) {
     state_ = Owning{{*claim.ownership, std::max<int>(claim.grant.token_count,

@@ -139,7 +139,7 @@ class OwnershipMachine {
   OpenOwnership* FindOpenOwnership();
   int GetPositionLimit() const;
   bool is_keyed() const { return !idempotency_key_.key.empty(); }
-  bool is_post() const { return !post_header_.id.empty(); }
+  bool is_post() const { return is_post_; }
   bool is_body() const { return is_post() && !content_.options.stream; }
   bool is_before_start() const { return token_count_ < start_position_; }
 
@@ -150,7 +150,10 @@ class OwnershipMachine {
 
   // The request.
   RequestContent content_;
-  ResponseHeader post_header_;  // A record replaces that of `content_`.
+  // The POST's own content, while a record has replaced it and may be undone.
+  // So one request id never has two prompts or seeds.
+  std::optional<RequestContent> post_content_;
+  bool is_post_ = false;
   IdempotencyKey idempotency_key_;
   std::optional<ApiError> new_request_error_;
   bool is_array_prompt_ = false;

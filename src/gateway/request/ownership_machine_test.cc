@@ -184,6 +184,39 @@ TEST_F(OwnershipMachineTest, AcceptThatMeetsItsKeyWaitsToTakeOver) {
   EXPECT_TRUE(FindAction<TakeOverRequest>());
 }
 
+TEST_F(OwnershipMachineTest, RepeatOfAnUndoneRequestUsesItsOwnContent) {
+  content_.generation.sampling.seed = 1;
+  const RequestRecord record = MakeRecord(RequestStatus::kRunning, 0);
+  content_.generation.sampling.seed = 2;
+  content_.generation.prompt.push_back(7);  // A referenced answer has grown.
+  content_.should_retain_output = true;
+  StartAccept("key");
+  Handle(ClaimReturned{Claim{.record = record}});
+  ASSERT_EQ(machine_.content().generation.sampling.seed, 1);
+  Handle(ClaimPermitted{});
+
+  Handle(ClaimReturned{absl::NotFoundError("")});
+
+  EXPECT_TRUE(FindAction<StartGeneration>());
+  EXPECT_EQ(machine_.content().header.id, "new");
+  EXPECT_EQ(SerializePayload(machine_.content()), SerializePayload(content_));
+  EXPECT_TRUE(machine_.content().should_retain_output);
+}
+
+TEST_F(OwnershipMachineTest, PostThatCanOnlyRepeatFailsIfTheRecordIsUndone) {
+  Handle(PostReceived{.content = content_,
+                      .idempotency_key = {"key", "hash"},
+                      .new_request_error = ApiError{.code = "unresolved"}});
+  Handle(RecordReturned{MakeRecord(RequestStatus::kRunning, 0)});
+  Handle(ClaimPermitted{});
+
+  Handle(ClaimReturned{absl::NotFoundError("")});
+
+  EXPECT_FALSE(FindAction<StartGeneration>());
+  EXPECT_EQ(GetErrorCode(), "unresolved");
+  EXPECT_FALSE(machine_.is_recorded());
+}
+
 TEST_F(OwnershipMachineTest, KeyedPostGeneratesWhileTheLedgerIsStalled) {
   Handle(PostReceived{.content = content_,
                       .idempotency_key = {"key", "hash"},

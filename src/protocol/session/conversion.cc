@@ -1,6 +1,9 @@
 #include "protocol/session/conversion.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <string>
 
 #include "base/status_macros.h"
 #include "model/grammar/grammar.h"
@@ -105,6 +108,11 @@ absl::StatusOr<GenerationRequest> ConvertFromWire(
                                                      entry.bias());
   }
   return request;
+}
+
+uint64_t HashGenerationRequest(const GenerationRequest& request) {
+  const std::string bytes = ConvertToWire(request).SerializeAsString();
+  return XXH3_64bits(bytes.data(), bytes.size());
 }
 
 void SetSampledToken(const SampledToken& token, wire::GeneratedToken& message) {

@@ -11,6 +11,10 @@ wire::GenerationRequest ConvertToWire(const GenerationRequest& request);
 absl::StatusOr<GenerationRequest> ConvertFromWire(
     const wire::GenerationRequest& message);
 
+// Covers all that determines the tokens and logprobs of `request`. Valid only
+// within one process.
+uint64_t HashGenerationRequest(const GenerationRequest& request);
+
 // Sets the token and logprob fields of `message`.
 void SetSampledToken(const SampledToken& token, wire::GeneratedToken& message);
 SampledToken GetSampledToken(const wire::GeneratedToken& message);
