@@ -8,6 +8,8 @@ from typing import Any
 import psycopg2  # type: ignore[import]
 from psycopg2 import sql
 
+from ledger_migration import begin_as_owner, has_ledger, migrate_ledger
+
 # Each query finds requests that may have changed since start_time, whenever they were created.
 CHANGE_QUERIES = [
     "SELECT tenant_id, created_time FROM usage_adjustments WHERE start_time >= %(start_time)s",
@@ -18,7 +20,8 @@ TIME_COLUMNS = {"requests": "created_time", "archived_requests": "created_time",
                 "retained_outputs": "created_time", "usage_rollups": "start_time"}
 # The union compares these rows at all times.
 EXTRA_ROWS = {"usage_rollups": "span_seconds = 900"}
-TRANSIENT_ERROR_CLASSES = ["53", "57"]  # Such as a full disk, and a shutdown.
+# The SQLSTATEs that stored data causes: invalid values, missing objects or files, and corruption.
+DAMAGE_ERROR_PREFIXES = ("22", "23", "3F", "42", "58P01", "XX")
 LIST_TABLES = """
     SELECT relname, string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)) || CASE
              WHEN attcollation = 950 THEN ' COLLATE "C"' ELSE '' END, ', ' ORDER BY attnum)
@@ -53,6 +56,14 @@ def build_export_query(table: str, start_time: int) -> sql.Composable:
 def export_ledger(cursor: Any, start_time: int, output_directory: Path) -> LedgerExport:
     """Skips only what is unreadable, since the restore may be meant to undo damage."""
     start_time -= start_time % 900
+    if has_ledger(cursor):
+        try:
+            begin_as_owner(cursor)
+            migrate_ledger(cursor)
+            cursor.execute("COMMIT")
+        except psycopg2.DatabaseError as error:
+            skip_damage(error)
+            cursor.execute("ROLLBACK")
     cursor.execute("CREATE TEMPORARY TABLE changes (tenant bigint, unix_time bigint)")
     for query in CHANGE_QUERIES:
         try:
@@ -74,8 +85,8 @@ def export_ledger(cursor: Any, start_time: int, output_directory: Path) -> Ledge
 
 
 def skip_damage(error: Any) -> None:
-    """Otherwise raises a plain OSError, which --unverified-keys does not waive."""
-    if not error.pgcode or error.pgcode[:2] in TRANSIENT_ERROR_CLASSES:
+    """Raises OSError for any other error, such as a full disk or a shutdown."""
+    if not (error.pgcode or "").startswith(DAMAGE_ERROR_PREFIXES):
         raise OSError(f"the export of the latest ledger failed: {error}") from error
     logging.warning("the end of the archive is damaged: %s", error.diag.message_primary)
 

@@ -6,6 +6,7 @@ from typing import Any
 import psycopg2  # type: ignore[import]
 
 from ledger_export import LedgerExport, load_export
+from ledger_migration import begin_as_owner, fetch_value, has_ledger, migrate_ledger
 from member_config import SOURCE_DIRECTORY
 from wal_replay import RestoreError
 
@@ -25,40 +26,41 @@ def require_key_choice(problem: str, unverified_keys: str | None) -> None:
     logging.warning("later revocations or usage may be missing, because %s", problem)
 
 
-def fetch_value(cursor: Any, expression: str) -> Any:
-    cursor.execute(f"SELECT {expression}")
-    return cursor.fetchone()[0]
-
-
-def unite_with_export(cursor: Any, export: LedgerExport, unverified_keys: str | None) -> bool:
-    """Returns false if the copies cannot be united."""
-    if not fetch_value(cursor, "to_regclass('revoked_api_keys')"):
-        require_key_choice("the target has no ledger of 0.6.0 or later", unverified_keys)
-        return False
+def unite_with_export(cursor: Any, export: LedgerExport, unverified_keys: str | None,
+                      has_revocation_records: bool) -> bool:
+    """Returns false if the export is of another ledger."""
     load_export(cursor, export)
     cursor.execute("SELECT pg_temp.align_tables()")
     if not fetch_value(cursor, "pg_temp.is_same_ledger()"):
         require_key_choice("the end of the archive has another ledger, or none", unverified_keys)
         return False
-    if (fork_time := fetch_value(cursor, "pg_temp.find_fork_time()")) < export.start_time:
-        raise ExportTooShortError(fork_time)
-    cursor.execute("SELECT pg_temp.unite_copies(%s, true)", [unverified_keys or "refuse"])
+    # The ledger may have cancelled or ended any request that has a stream at the target.
+    start_time = fetch_value(cursor, """least(pg_temp.find_fork_time(), (
+        SELECT min(created_time) FROM requests JOIN streams USING (id)))""")
+    if start_time < export.start_time:
+        raise ExportTooShortError(start_time)
+    cursor.execute("SELECT pg_temp.unite_copies(%s, %s)",
+                   [unverified_keys or "refuse", has_revocation_records])
     return True
 
 
 def finish_restore(cursor: Any, export: LedgerExport | None, unverified_keys: str | None) -> None:
     """Uses one transaction, since a later restore may end at any commit."""
-    # The owner of the database must own the new tables.
-    cursor.execute("BEGIN; SELECT set_config('role', pg_get_userbyid(datdba), true) "
-                   "FROM pg_database WHERE datname = current_database()")
-    for name in UNION_FILES:
-        cursor.execute((SOURCE_DIRECTORY / name).read_text())
+    if not (cursor and has_ledger(cursor)):
+        raise RestoreError("the target has no ledger; nothing was restored. Pass a --time at "
+                           "which it existed")
+    has_revocation_records = fetch_value(cursor, "to_regclass('revoked_api_keys') IS NOT NULL")
     try:
-        if not (export and unite_with_export(cursor, export, unverified_keys)):
+        begin_as_owner(cursor)
+        migrate_ledger(cursor)
+        for name in UNION_FILES:
+            cursor.execute((SOURCE_DIRECTORY / name).read_text())
+        if not (export and unite_with_export(cursor, export, unverified_keys,
+                                             has_revocation_records)):
             cursor.execute("SELECT pg_temp.record_restore()")
     except psycopg2.errors.RaiseException as error:
         raise RestoreError(error.diag.message_primary) from error
-    if unverified_keys == "revoke" and fetch_value(cursor, "to_regclass('api_keys')"):
+    if unverified_keys == "revoke":
         cursor.execute("DELETE FROM api_keys")
         logging.warning("revoked all keys, because of --unverified-keys=revoke")
     cursor.execute("DROP SCHEMA IF EXISTS previous CASCADE; COMMIT")

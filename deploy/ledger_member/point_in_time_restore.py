@@ -17,23 +17,32 @@ from member_config import MemberConfig
 from restore_plan import Archive, Branch
 from timeline_conflict import fetch_ledger_position
 from wal_history import SEGMENT_PATTERN, WalPosition
-from wal_replay import RestoreError, prepare_replay, replay_wal
+from wal_replay import BaseBackups, MissingBackupWalError, RestoreError, prepare_replay, replay_wal
 
 # How long before the target the periods of the restored ledger are expected to be final.
 FINALITY_MARGIN_SECONDS = 86400
 
 
 def export_latest_ledger(config: MemberConfig, archive: Archive, start_time: int,
-                         directory: Path) -> tuple[LedgerExport | None, str]:
-    """Reads it at the last readable time. Returns why that is not the end of the archive, or ""."""
-    try:
-        _, branch = prepare_replay(config, archive, None, directory)
-        with replay_wal(config, branch, None, directory) as replay:
-            export = (export_ledger(replay.cursor, start_time, directory.parent)
-                      if replay.cursor else None)
-            return export, "" if replay.is_complete else replay.description
-    except RestoreError as error:
-        return None, " ".join(str(error).split())
+                         directory: Path) -> tuple[LedgerExport | None, list[str]]:
+    """Reads it at the last readable time. Also returns the damage that hides later commits. Any
+    other failure raises OSError, so that --unverified-keys cannot waive it."""
+    backups, problems = BaseBackups(archive.list_backups(None)), []
+    while True:
+        try:
+            _, branch = prepare_replay(config, archive, backups, None, directory)
+            with replay_wal(config, branch, None, directory) as replay:
+                if not replay.is_complete:
+                    if backups.failed_backups:  # It may follow the gap in the WAL.
+                        raise RestoreError(
+                            f"pgBackRest failed to restore {backups.failed_backups[0].label}; "
+                            "nothing was restored. Correct the errors that it has printed")
+                    problems.append(replay.description)
+                if not replay.cursor:
+                    return None, [*problems, "the database moeserve was dropped"]
+                return export_ledger(replay.cursor, start_time, directory.parent), problems
+        except MissingBackupWalError:
+            problems = ["the WAL of the latest base backup is missing or damaged"]
 
 
 def remove_unlisted_ancestors(position: WalPosition, archive: Archive,
@@ -86,11 +95,13 @@ def restore_target(config: MemberConfig, archive: Archive, target_time: datetime
     so both replays are repeated if the target needs earlier periods than were expected."""
     start_time = int(target_time.timestamp()) - FINALITY_MARGIN_SECONDS if target_time else 0
     while True:
-        export, problem = (export_latest_ledger(config, archive, start_time, directory)
-                           if target_time else (None, ""))
-        if problems := list(filter(None, [problem, *describe_later_wal(config, archive)])):
+        export, problems = (export_latest_ledger(config, archive, start_time, directory)
+                            if target_time else (None, []))
+        if problems := [*problems, *describe_later_wal(config, archive)]:
             require_key_choice(", and because ".join(problems), unverified_keys)
-        backup, branch = prepare_replay(config, archive, target_time, directory)
+        backup, branch = prepare_replay(config, archive,
+                                        BaseBackups(archive.list_backups(target_time)),
+                                        target_time, directory)
         call_member("member.skip_used_timelines", directory / "pg_wal", archive.highest_timeline)
         try:
             with replay_wal(config, branch, target_time, directory) as replay:

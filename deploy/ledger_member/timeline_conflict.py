@@ -52,7 +52,6 @@ def describe_branch(reader: CommitReader, branch: Branch, position: WalPosition 
 
 
 def require_unambiguous_timeline(archive: Archive, data_directory: Path) -> None:
-    """Raises a plain OSError, which --unverified-keys does not waive."""
     if archive.selected_timeline:
         return
     reader, branches = CommitReader(archive, data_directory), archive.list_branches(1)

@@ -1,38 +1,77 @@
 -- A restore is the union of two copies of a ledger: the backup, in the schema `public`,
 -- and the ledger that it replaces, in the schema `previous`. Both kinds of restore run
--- this file, union_tenants.sql and union_bills.sql, in one transaction, on the schema
--- of 0.6.0 or later. The functions last until the end of the session.
+-- the files union*.sql in one transaction, once both copies have the current schema. The
+-- functions last until the end of the session.
 
--- The tables without which the union may lack a revocation or a bill.
-CREATE FUNCTION pg_temp.list_required_tables() RETURNS SETOF text LANGUAGE sql AS $$
-  SELECT unnest('{tenants, api_keys, revoked_api_keys, requests, archived_requests, streams,
-                  usage_detail, usage_deltas, usage_rollups, usage_adjustments}'::text[])
-$$;
+-- Every table of the ledger has a rule:
+--   key      The rows of both copies, and the ledger's where `key_columns` are equal.
+--   request  Those of the copy whose record of the request `key_columns` is kept.
+--   backup   The backup's, because running programs derive or replace them.
+--   custom   A function of these files unites it.
+-- Without a table that `is_required`, the union may lack a revocation, a bill or an output.
+CREATE TEMPORARY TABLE union_rules (
+  table_name text PRIMARY KEY, rule text, key_columns text, is_required boolean);
+INSERT INTO union_rules VALUES
+  ('leases', 'key', 'id'),
+  ('ledger_identities', 'key', 'id'),
+  ('notices', 'key', 'id'),
+  ('replayed_leases', 'key', 'lease_id'),
+  ('retention_settings', 'key', 'name'),
+  ('grants', 'request', 'request_id'),
+  ('superseded_owners', 'request', 'request_id'),
+  ('unsettled_accepts', 'request', 'id'),
+  ('allowances', 'backup', NULL),
+  ('availability', 'backup', NULL),
+  ('compatible_migrations', 'backup', NULL),
+  ('controller_reports', 'backup', NULL),
+  ('leadership', 'backup', NULL),
+  ('maintenance_clock', 'backup', NULL),
+  ('migrations', 'backup', NULL),
+  ('payload_changes', 'backup', NULL),
+  ('payload_totals', 'backup', NULL),
+  ('tenant_maintenance', 'backup', NULL),
+  ('tenant_version', 'backup', NULL),
+  ('archive_state', 'custom', NULL),
+  ('capped_months', 'custom', NULL),
+  ('discarded_records', 'custom', NULL),
+  ('payloads', 'custom', NULL),
+  ('shared_payloads', 'custom', NULL),
+  ('tenant_changes', 'custom', NULL);
+INSERT INTO union_rules VALUES
+  ('restores', 'key', 'id', true),
+  ('archived_requests', 'request', 'id', true),
+  ('requests', 'request', 'id', true),
+  ('streams', 'request', 'id', true),
+  ('api_keys', 'custom', NULL, true),
+  ('retained_bills', 'custom', NULL, true),
+  ('retained_outputs', 'custom', NULL, true),
+  ('revoked_api_keys', 'custom', NULL, true),
+  ('tenant_deletions', 'custom', NULL, true),
+  ('tenants', 'custom', NULL, true),
+  ('usage_adjustments', 'custom', NULL, true),
+  ('usage_deltas', 'custom', NULL, true),
+  ('usage_detail', 'custom', NULL, true),
+  ('usage_rollups', 'custom', NULL, true);
 
 CREATE FUNCTION pg_temp.list_columns(table_name text) RETURNS name[] LANGUAGE sql AS $$
   SELECT ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(table_name)
                AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
 $$;
 
--- Gives `previous` each table of the backup, with the same columns. The copies may be
--- of different releases. A missing or damaged table becomes an empty one, and is listed
--- in `unreadable_tables`. No row of `archive_state` is copied, so it stays as it is.
+-- Gives `previous` each table of the backup, with the same columns. A missing or damaged
+-- table becomes an empty one, and a required one is listed in `unreadable_tables`.
 CREATE FUNCTION pg_temp.align_tables() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   table_name text;
   shared_columns text;
 BEGIN
   CREATE TEMPORARY TABLE unreadable_tables (name text);
-  -- Up to 0.7.0, each payload is whole.
-  IF to_regclass('shared_payloads') IS NULL
-     AND to_regclass('previous.shared_payloads') IS NOT NULL
-     AND to_regclass('previous.payloads') IS NOT NULL THEN
-    UPDATE previous.payloads AS own SET payload = own.payload || shared.payload
-      FROM previous.shared_payloads AS shared WHERE shared.shared_id = own.shared_id;
-  END IF;
+  -- Up to 0.7.0, a point-in-time restore discarded later tenants, and kept their
+  -- restrictions here, by name.
+  CREATE TABLE IF NOT EXISTS discarded_records (kind text NOT NULL, item jsonb NOT NULL);
   FOR table_name IN
     SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace
-      AND relkind IN ('r', 'p') AND NOT relispartition AND relname <> 'archive_state'
+      AND relkind IN ('r', 'p') AND NOT relispartition
       AND pg_temp.list_columns('public.' || quote_ident(relname))
           <> pg_temp.list_columns('previous.' || quote_ident(relname))
   LOOP
@@ -46,37 +85,23 @@ BEGIN
                      table_name, coalesce(shared_columns, 'missing'));
     EXCEPTION WHEN undefined_table OR undefined_column OR not_null_violation THEN
       INSERT INTO unreadable_tables
-        SELECT table_name INTERSECT SELECT pg_temp.list_required_tables();
+        SELECT table_name INTERSECT SELECT rules.table_name FROM union_rules AS rules
+        WHERE is_required;
     END;
     EXECUTE format('DROP TABLE IF EXISTS previous.%1$I CASCADE; '
                    'ALTER TABLE previous.aligned RENAME TO %1$I', table_name);
   END LOOP;
 END $$;
 
--- Returns the rows of `query`, or none if a copy lacks its table.
-CREATE FUNCTION pg_temp.list_if_present(query text) RETURNS SETOF bigint
-LANGUAGE plpgsql AS $$
+-- Either table identifies a ledger that has lost the other.
+CREATE FUNCTION pg_temp.is_same_ledger() RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN QUERY EXECUTE query;
-EXCEPTION WHEN undefined_table OR undefined_column THEN
-  RETURN;
+  RETURN EXISTS (
+    TABLE ledger_identities INTERSECT (
+      TABLE previous.ledger_identities
+      UNION SELECT (extract(epoch FROM applied_at) * 1000000)::bigint
+      FROM previous.migrations WHERE version = 1));
 END $$;
-
-CREATE FUNCTION pg_temp.get_if_present(query text) RETURNS bigint LANGUAGE sql
-  AS $$ SELECT pg_temp.list_if_present(query) $$;
-
-CREATE FUNCTION pg_temp.list_identities(schema_name text) RETURNS SETOF bigint
-LANGUAGE sql AS $$
-  SELECT pg_temp.list_if_present(format('TABLE %I.ledger_identities', schema_name))
-  UNION SELECT pg_temp.list_if_present(format(
-    'SELECT (extract(epoch FROM applied_at) * 1000000)::bigint FROM %I.migrations '
-    'WHERE version = 1', schema_name))
-$$;
-
-CREATE FUNCTION pg_temp.is_same_ledger() RETURNS boolean LANGUAGE sql AS $$
-  SELECT EXISTS (SELECT pg_temp.list_identities('public')
-                 INTERSECT SELECT pg_temp.list_identities('previous'))
-$$;
 
 -- Returns the time up to which the backup has the ledger's final periods. That ends at a
 -- restore that only one copy has had, and where the backup lacks calls.
@@ -85,9 +110,9 @@ DECLARE
   final_time bigint := least((SELECT detail.final_time FROM usage_detail AS detail),
                              (SELECT detail.final_time FROM previous.usage_detail AS detail));
 BEGIN
-  RETURN least(final_time, pg_temp.get_if_present('
-      SELECT min(fork_time) FROM restores FULL JOIN previous.restores AS ledger
-        USING (id, fork_time) WHERE restores.id IS NULL OR ledger.id IS NULL'), (
+  RETURN least(final_time, (
+    SELECT min(fork_time) FROM restores FULL JOIN previous.restores AS ledger
+      USING (id, fork_time) WHERE restores.id IS NULL OR ledger.id IS NULL), (
     SELECT min(start_time) FROM (
       SELECT start_time FROM (SELECT 1 AS sign, * FROM previous.usage_rollups
                               UNION ALL SELECT -1, * FROM usage_rollups) AS rollups
@@ -99,7 +124,6 @@ END $$;
 CREATE FUNCTION pg_temp.record_restore(fork_time bigint DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  IF to_regclass('restores') IS NULL THEN RETURN; END IF;
   INSERT INTO restores (fork_time, end_time)
     SELECT coalesce(fork_time, final_time), greatest(
              extract(epoch FROM now())::bigint,
@@ -107,18 +131,17 @@ BEGIN
     FROM usage_detail;
 END $$;
 
--- Replaces the backup's rows of `table_name` with the ledger's, where `key_column` is in
--- the result of `key_query`, which by default lists all keys of the ledger.
-CREATE FUNCTION pg_temp.replace_rows(table_name text, key_column text,
+-- Replaces the backup's rows of `table_name` with the ledger's, where `key_columns` are
+-- in the result of `key_query`, which by default lists all keys of the ledger.
+CREATE FUNCTION pg_temp.replace_rows(table_name text, key_columns text,
                                      key_query text DEFAULT NULL)
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF to_regclass(table_name) IS NULL THEN RETURN; END IF;
   EXECUTE format('
-    DELETE FROM %1$I WHERE %2$I IN (%3$s);
+    DELETE FROM %1$I WHERE (%2$s) IN (%3$s);
     INSERT INTO %1$I OVERRIDING SYSTEM VALUE
-      SELECT * FROM previous.%1$I WHERE %2$I IN (%3$s)', table_name, key_column,
-    coalesce(key_query, format('SELECT %I FROM previous.%I', key_column, table_name)));
+      SELECT * FROM previous.%1$I WHERE (%2$s) IN (%3$s)', table_name, key_columns,
+    coalesce(key_query, format('SELECT %s FROM previous.%I', key_columns, table_name)));
 END $$;
 
 -- The usage of two ledgers has no common history, so no union could keep the final
@@ -145,8 +168,7 @@ BEGIN
   IF NOT is_same_ledger THEN
     PERFORM pg_temp.require_no_usage();
     -- Its periods are empty, so the backup decides which are final or past retention.
-    TRUNCATE previous.usage_detail, previous.restores;
-    DROP TABLE IF EXISTS previous.archive_state;
+    TRUNCATE previous.usage_detail, previous.restores, previous.archive_state;
     DELETE FROM previous.retention_settings WHERE name IN (SELECT name FROM retention_settings);
   END IF;
   IF unreadable_names IS NOT NULL AND unverified_keys = 'refuse' THEN
@@ -160,17 +182,13 @@ BEGIN
 
   PERFORM roll_up_usage();
   PERFORM pg_temp.renumber_tenants(is_same_ledger);
-  PERFORM pg_temp.unite_bills(fork_time);
-  PERFORM pg_temp.unite_tenants();
-  PERFORM pg_temp.unite_keys(unverified_keys, is_same_ledger, has_revocation_records);
-
   -- The ledger's owners continue. One may still acknowledge a notice by its id.
   DELETE FROM notices;
   PERFORM setval('notices_id_seq', (extract(epoch FROM clock_timestamp()) * 1e6)::bigint);
-  PERFORM pg_temp.replace_rows(table_name, key_column)
-    FROM (VALUES ('notices', 'id'), ('leases', 'id'), ('replayed_leases', 'lease_id'),
-                 ('ledger_identities', 'id'), ('restores', 'id'), ('retention_settings', 'name'))
-      AS united_tables (table_name, key_column);
+  PERFORM pg_temp.replace_rows(table_name, key_columns) FROM union_rules WHERE rule = 'key';
+  PERFORM pg_temp.unite_bills(fork_time);
+  PERFORM pg_temp.unite_tenants();
+  PERFORM pg_temp.unite_keys(unverified_keys, is_same_ledger, has_revocation_records);
   PERFORM pg_temp.record_restore(CASE WHEN has_diverged THEN fork_time END);
-  IF to_regproc('rebuild_budgets') IS NOT NULL THEN PERFORM rebuild_budgets(); END IF;
+  PERFORM rebuild_budgets();
 END $$;

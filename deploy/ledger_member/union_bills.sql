@@ -37,13 +37,12 @@ BEGIN
         SELECT %2$s, status, greatest(length(tokens || recent_tokens) / 4, reported_tokens),
                streams.id IS NOT NULL
         FROM %1$I.requests LEFT JOIN %1$I.streams USING (id)
-        UNION ALL SELECT %2$s, status, NULL, false FROM %1$I.archived_requests %3$s) AS copy
+        UNION ALL SELECT %2$s, status, NULL, false FROM %1$I.archived_requests
+        UNION ALL SELECT %2$s, NULL, NULL, false FROM %1$I.retained_bills) AS copy
         LEFT JOIN changed_quarters AS changed
           ON (changed.tenant_id, quarter) = (copy.tenant_id, created_time / 900)
-      WHERE created_time >= $1 / 900 * 900 OR has_changed', schema_name, columns,
-      CASE WHEN to_regclass('retained_bills') IS NOT NULL THEN format(
-        'UNION ALL SELECT %s, NULL, NULL, false FROM %I.retained_bills', columns, schema_name)
-      END) USING start_time;
+      WHERE created_time >= $1 / 900 * 900 OR has_changed', schema_name, columns)
+      USING start_time;
   END LOOP;
   ANALYZE records;
 END $$;
@@ -63,8 +62,7 @@ END $$;
 -- outcome. It is billed for the tokens of both, or if it still runs, when it ends.
 CREATE FUNCTION pg_temp.unite_requests() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  ledger_start bigint := coalesce(
-    pg_temp.get_if_present('SELECT retained_since FROM previous.archive_state'), 0);
+  ledger_start bigint := coalesce((SELECT retained_since FROM previous.archive_state), 0);
   backup_start bigint := (SELECT retained_since FROM archive_state);
 BEGIN
   -- The other copy may have billed an expired request in full, and then deleted it.
@@ -90,18 +88,15 @@ BEGIN
   UPDATE requests AS backup SET idempotency_hash = NULL FROM previous.requests AS ledger
     WHERE (ledger.tenant_id, ledger.idempotency_hash)
           = (backup.tenant_id, backup.idempotency_hash) AND ledger.id <> backup.id;
-  PERFORM pg_temp.replace_rows(table_name, key_column,
-                               'SELECT id FROM united_records WHERE is_ledger')
-    FROM (VALUES ('requests', 'id'), ('archived_requests', 'id'), ('streams', 'id'),
-                 ('unsettled_accepts', 'id'), ('superseded_owners', 'request_id'),
-                 ('grants', 'request_id'))
-      AS request_tables (table_name, key_column);
   -- A stream whose payload the ledger has lost keeps the backup's.
   PERFORM pg_temp.replace_rows('payloads', 'id', 'SELECT id FROM united_records WHERE is_ledger
     EXCEPT (SELECT id FROM previous.streams EXCEPT SELECT id FROM previous.payloads)');
   -- Only the deletion of a payload deletes a shared one, so each must have a payload.
   PERFORM pg_temp.replace_rows('shared_payloads', 'shared_id',
     'SELECT shared_id FROM previous.shared_payloads INTERSECT SELECT shared_id FROM payloads');
+  PERFORM pg_temp.replace_rows(table_name, key_columns,
+                               'SELECT id FROM united_records WHERE is_ledger')
+    FROM union_rules WHERE rule = 'request';
   PERFORM pg_temp.replace_rows('retained_outputs', 'id');
   PERFORM pg_temp.replace_rows('retained_bills', 'id');
 
@@ -236,17 +231,13 @@ BEGIN
     WHERE start_time >= first_time AND start_time < end_time;
   -- Without these two bounds, each change is posted in its own bucket.
   UPDATE usage_detail SET final_time = 0;
-  IF to_regclass('capped_months') IS NOT NULL THEN
-    CREATE TEMPORARY TABLE united_months AS
-      SELECT tenant_id, max(months.end_time)
-      FROM (TABLE capped_months UNION TABLE previous.capped_months) AS months GROUP BY 1;
-    DELETE FROM capped_months;
-  END IF;
+  CREATE TEMPORARY TABLE united_months AS
+    SELECT tenant_id, max(months.end_time)
+    FROM (TABLE capped_months UNION TABLE previous.capped_months) AS months GROUP BY 1;
+  DELETE FROM capped_months;
   PERFORM pg_temp.post_usage('rollup_change');
   UPDATE usage_detail SET start_time = detail_start,
     final_time = greatest(ledger_final_time, backup_final_time);
-  IF to_regclass('capped_months') IS NOT NULL THEN
-    INSERT INTO capped_months TABLE united_months;
-  END IF;
+  INSERT INTO capped_months TABLE united_months;
   PERFORM pg_temp.post_usage('unposted');
 END $$;

@@ -42,14 +42,7 @@ END $$;
 -- A tenant has the backup's settings, and the restrictions of both copies.
 CREATE FUNCTION pg_temp.unite_tenants() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  -- Up to 0.7.0, a point-in-time restore discarded later tenants, and kept their
-  -- restrictions here, by name.
-  CREATE TABLE IF NOT EXISTS discarded_records (kind text NOT NULL, item jsonb NOT NULL);
-  IF to_regclass('previous.discarded_records') IS NOT NULL THEN
-    INSERT INTO discarded_records
-      TABLE previous.discarded_records EXCEPT TABLE discarded_records;
-  END IF;
-
+  INSERT INTO discarded_records TABLE previous.discarded_records EXCEPT TABLE discarded_records;
   UPDATE united_tenants AS united SET is_suspended = true,
       deleted_at = coalesce(deleted_at, (item ->> 'deleted_at')::timestamptz)
     FROM discarded_records WHERE kind = 'suspensions' AND name = item ->> 'name'
@@ -71,19 +64,13 @@ BEGIN
     id NOT IN (SELECT min(id) FROM united_tenants GROUP BY lower(name));
   INSERT INTO tenants OVERRIDING SYSTEM VALUE TABLE united_tenants;
 
-  IF to_regclass('tenant_deletions') IS NOT NULL THEN
-    INSERT INTO tenant_deletions
-      SELECT tenant_id, deleted_at, key_ids FROM previous.tenant_deletions
-      UNION SELECT id, deletion.deleted_at, key_ids
-      FROM (SELECT item FROM discarded_records WHERE kind = 'deletions') AS records,
-           jsonb_to_record(item) AS deletion (name text, deleted_at timestamptz, key_ids text[])
-           JOIN tenants USING (name)
-      EXCEPT SELECT tenant_id, deleted_at, key_ids FROM tenant_deletions;
-  ELSIF to_regclass('previous.tenant_deletions') IS NOT NULL THEN
-    INSERT INTO discarded_records  -- Migration 15 reads them.
-      SELECT 'deletions', to_jsonb(deletion) || jsonb_build_object('name', name)
-      FROM previous.tenant_deletions AS deletion JOIN tenants ON id = tenant_id;
-  END IF;
+  INSERT INTO tenant_deletions
+    SELECT tenant_id, deleted_at, key_ids FROM previous.tenant_deletions
+    UNION SELECT id, deletion.deleted_at, key_ids
+    FROM (SELECT item FROM discarded_records WHERE kind = 'deletions') AS records,
+         jsonb_to_record(item) AS deletion (name text, deleted_at timestamptz, key_ids text[])
+         JOIN tenants USING (name)
+    EXCEPT SELECT tenant_id, deleted_at, key_ids FROM tenant_deletions;
 END $$;
 
 -- A key of either copy is valid unless either has a record of its revocation, or the

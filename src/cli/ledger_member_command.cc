@@ -6,6 +6,7 @@
 
 #include "base/catch_exceptions.h"
 #include "base/status_macros.h"
+#include "cli/admin/restore_script.h"
 #include "cli/command.h"
 #include "ledger_member/backup/base_backup.h"
 #include "ledger_member/backup/repository.h"
@@ -30,7 +31,7 @@ struct MemberFlags {
   std::string backup_type = "full";
   std::string function;
   std::string arguments;
-  MemberAction action;  // Empty for `call`.
+  MemberAction action;  // Empty for `call` and `print-migrations`.
   MemberConfig config;  // Background threads refer to it until the exit.
 };
 
@@ -58,8 +59,10 @@ absl::Status TakeBackupNow(const MemberConfig& config, int repository_key,
 
 absl::Status RunMemberAction(MemberFlags& flags) {
   if (!flags.action) {
-    std::cout << CallForRestore(flags.config_file, flags.function,
-                                flags.arguments)
+    std::cout << (flags.function.empty()
+                      ? BuildRestoreMigrationScript()
+                      : CallForRestore(flags.config_file, flags.function,
+                                       flags.arguments))
               << std::endl;
     return absl::OkStatus();
   }
@@ -129,6 +132,7 @@ CommandAction ConfigureLedgerMember(CLI::App& app) {
       });
   backup->add_option("--repo", values.repository_key);
   backup->add_option("--type", values.backup_type);
+  add_hook("print-migrations", nullptr);
   CLI::App* call = add_hook("call", nullptr);
   call->add_option("function", values.function)->required();
   call->add_option("arguments", values.arguments)->required();

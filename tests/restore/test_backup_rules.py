@@ -138,11 +138,12 @@ def test_a_damaged_backup_hides_no_intact_one(monkeypatch, tmp_path, damaged_cou
 
     monkeypatch.setattr(wal_replay, "build_backup_command", build_restore_command)
 
+    candidates = wal_replay.BaseBackups(list(backups))
     if damaged_count == len(backups):
         with pytest.raises(wal_replay.RestoreError, match="no base backup"):
-            wal_replay.restore_files(backups, tmp_path / "data")
+            candidates.restore_files(tmp_path / "data")
     else:
-        assert wal_replay.restore_files(backups, tmp_path / "data").label == attempts[-1]
+        assert candidates.restore_files(tmp_path / "data").label == attempts[-1]
 
     assert attempts == list("abcd")[:damaged_count + 1]
 

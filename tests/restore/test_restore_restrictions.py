@@ -1,14 +1,14 @@
 """Revocations, suspensions, deletions and lowered caps outlast both kinds of restore."""
 
 import json
-import re
 import time
 
 import pytest
 
-from harness.ledger_copies import (bill_request, format_accept, format_progress, get_released_dump,
-                                   load_dump, open_cursor, restore_to_target, run_query)
-from ledger_union import UNION_FILES, finish_restore
+from harness.ledger_copies import (bill_request, finalize_periods, format_accept, format_progress,
+                                   get_released_dump, load_dump, open_cursor, restore_to_target,
+                                   run_query)
+from ledger_union import finish_restore
 from member_config import SOURCE_DIRECTORY
 from wal_replay import RestoreError
 
@@ -60,15 +60,66 @@ def test_a_restore_keeps_the_ledgers_retention(ledger, create_ledger, restore, d
             for copy in (ledger, new)] == [90, 60]
 
 
-def test_the_union_covers_every_table(ledger):
-    """A new table must be named in the union, or listed here."""
-    kept_from_backup = {"allowances", "availability", "compatible_migrations", "controller_reports",
-                        "leadership", "maintenance_clock", "payload_changes", "payload_totals",
-                        "tenant_maintenance", "tenant_version"}
-    union = "".join((SOURCE_DIRECTORY / name).read_text() for name in UNION_FILES)
-    tables = run_query(ledger, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'")
+def test_every_table_has_a_union_rule(ledger, dump_file):
+    ledger.run_command("backup", dump_file)
+    ledger.run_command("restore", dump_file)  # It creates discarded_records.
 
-    assert {name for name, in tables if not re.search(rf"\b{name}\b", union)} == kept_from_backup
+    with open_cursor(ledger) as cursor:
+        cursor.execute((SOURCE_DIRECTORY / "union.sql").read_text())
+        cursor.execute("SELECT table_name FROM union_rules "
+                       "WHERE rule IN ('key', 'request', 'backup', 'custom')")
+        table_names = set(cursor.fetchall())
+
+    assert table_names == set(run_query(ledger, """
+        SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace
+          AND relkind IN ('r', 'p') AND NOT relispartition"""))
+
+
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0", "0.7.0", "0.8.0"])
+def test_a_backup_of_an_earlier_release_keeps_the_rows_of_later_tables(
+        create_ledger, restore, release):
+    ledger = load_dump(create_ledger("latest"), get_released_dump(release))
+    ledger.run_command("tenant", "create", "later")
+    bill_request(ledger, "test-retained", int(time.time()), 3, "later")
+    run_query(ledger, "UPDATE payloads SET should_retain_output = true WHERE id = 'test-retained';"
+                      "SELECT delete_content('0', 2000), record_replayed_lease(7)")
+    queries = ["SELECT id, tokens::text FROM retained_outputs ORDER BY id",
+               "SELECT lease_id FROM replayed_leases ORDER BY 1"]
+    expected = [run_query(ledger, query) for query in queries]
+    assert all(expected)
+
+    ledger = restore(ledger, get_released_dump(release))
+
+    assert [run_query(ledger, query) for query in queries] == expected
+
+
+@pytest.mark.parametrize("is_ledger_newer", [False, True])
+def test_a_copy_with_a_later_migration_is_refused(ledger, restore, dump_file, is_ledger_newer):
+    if is_ledger_newer:
+        ledger.run_command("backup", dump_file)
+    run_query(ledger, "INSERT INTO compatible_migrations VALUES (999)")
+    if not is_ledger_newer:
+        ledger.run_command("backup", dump_file)
+        run_query(ledger, "DELETE FROM compatible_migrations WHERE version = 999")
+
+    with pytest.raises(OSError, match="upgrade moeserve.*got 999"):
+        restore(ledger, dump_file, "keep")
+
+
+def test_a_target_without_a_ledger_is_refused_with_any_flag(ledger, create_ledger):
+    with pytest.raises(RestoreError, match="the target has no ledger"):
+        restore_to_target(ledger, create_ledger("empty"), "keep")
+
+
+def test_content_that_the_ledger_deleted_stays_deleted_for_an_old_request(
+        ledger, restore, dump_file):
+    created_time = int(time.time()) - 3 * 86400
+    bill_request(ledger, "test-expired", created_time, 3)
+    finalize_periods(ledger, created_time + 2 * 86400)
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, "SELECT delete_content('0', 2000)")
+
+    assert run_query(restore(ledger, dump_file), READABLE_IDS) == []
 
 
 def test_later_tenants_keep_their_ids_keys_and_restrictions(ledger, restore, tmp_path):

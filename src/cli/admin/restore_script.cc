@@ -22,6 +22,7 @@ constexpr const char* kPrologue = R"(
     EXECUTE 'LOCK ' || (SELECT string_agg(format('%I', tablename), ', ')
                         FROM pg_tables WHERE schemaname = 'public');
   END $$;
+  {}
   ALTER SCHEMA public RENAME TO previous;
   CREATE SCHEMA public;
 )";
@@ -29,18 +30,25 @@ constexpr const char* kPrologue = R"(
 // Runs on any released schema.
 constexpr const char* kInspectDump = R"(
   SET search_path = public;
-  DO $$
-  DECLARE
-    dump_version integer := (SELECT max(version) FROM migrations);
-    max_version integer := (SELECT max(version) FROM previous.migrations);
-  BEGIN
-    IF dump_version IS NULL OR dump_version > max_version THEN
-      RAISE 'the schema version of the dump must be in [1, %]; got %',
-        max_version, coalesce(dump_version, 0);
-    END IF;
+  DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM migrations) THEN RAISE 'the dump has no ledger'; END IF;
   END $$;
   CREATE TEMPORARY TABLE dump AS
     SELECT to_regclass('revoked_api_keys') IS NOT NULL AS has_revocation_records;
+)";
+
+// The union has no rules for the tables of a later release.
+constexpr const char* kVersionCheck = R"(
+  DO $$
+  DECLARE
+    version integer := (SELECT max(applied.version) FROM (
+      TABLE migrations UNION ALL TABLE compatible_migrations) AS applied);
+  BEGIN
+    IF version > {0} THEN
+      RAISE 'upgrade moeserve: the schema version of the backup and of the ledger '
+        'must be in [1, {0}]; got %', version;
+    END IF;
+  END $$;
 )";
 
 constexpr const char* kUnionFunctions =
@@ -61,12 +69,22 @@ const char* GetChoiceName(UnverifiedKeys unverified_keys) {
   return unverified_keys == UnverifiedKeys::kRevoke ? "revoke" : "keep";
 }
 
+std::string BuildVersionCheck() {
+  return fmt::format(kVersionCheck, GetLatestSchemaVersion());
+}
+
 }  // namespace
 
-std::string GetRestorePrologue() { return kPrologue; }
+std::string GetRestorePrologue() {
+  return fmt::format(kPrologue, BuildVersionCheck());
+}
+
+std::string BuildRestoreMigrationScript() {
+  return BuildMigrationScript() + BuildVersionCheck();
+}
 
 std::string BuildRestoreEpilogue(UnverifiedKeys unverified_keys) {
-  return kInspectDump + BuildMigrationScript() + kUnionFunctions +
+  return kInspectDump + BuildRestoreMigrationScript() + kUnionFunctions +
          fmt::format(kUniteAndCommit, GetChoiceName(unverified_keys));
 }
 

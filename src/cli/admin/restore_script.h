@@ -12,6 +12,9 @@ namespace moeserve {
 // Begins the transaction, and terminates the other sessions of moeserve.
 std::string GetRestorePrologue();
 
+// Migrates one copy of the ledger, and fails if its schema is newer.
+std::string BuildRestoreMigrationScript();
+
 // Migrates the dump, unites it with the replaced ledger, and commits.
 std::string BuildRestoreEpilogue(UnverifiedKeys unverified_keys);
 

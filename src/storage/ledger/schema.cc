@@ -126,6 +126,8 @@ std::string BuildMigrationScript() {
                      fmt::join(kFunctionFiles, "\n"));
 }
 
+int GetLatestSchemaVersion() { return kMigrations.size(); }
+
 absl::StatusOr<Connection> OpenLedger(const std::string& url) {
   ASSIGN_OR_RETURN(Connection connection, Connection::Open(url, "moeserve"));
   RETURN_IF_ERROR(PrepareConnection(connection));

@@ -17,6 +17,9 @@ absl::StatusOr<postgres::Connection> OpenLedger(const std::string& url);
 // Returns statements that apply the missing migrations.
 std::string BuildMigrationScript();
 
+// Returns the number of this program's last migration.
+int GetLatestSchemaVersion();
+
 // Opens a ledger of any schema version, and does not migrate it.
 absl::StatusOr<postgres::Connection> OpenExistingLedger(const std::string& url);
 
