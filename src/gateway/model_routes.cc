@@ -24,11 +24,12 @@ void AddModelRoutes(Router& router, const ModelConfig& config,
             HandleGetModel(call.path_arguments[0], config, created_time)));
         return absl::OkStatus();
       });
-  router.AddRoute(
-      "GET", "/tokenizer_info", kAccess, [&tokenizer](HttpCall& call) {
-        call.exchange->SendResponse({.body = FormatTokenizerInfo(tokenizer)});
-        return absl::OkStatus();
-      });
+  router.AddRoute("GET", "/tokenizer_info", kAccess,
+                  [&config, &tokenizer](HttpCall& call) {
+                    call.exchange->SendResponse(
+                        {.body = FormatTokenizerInfo(config, tokenizer)});
+                    return absl::OkStatus();
+                  });
   for (const auto& route : {std::pair("/tokenize", &HandleTokenize),
                             std::pair("/detokenize", &HandleDetokenize)}) {
     router.AddRoute("POST", route.first, kAccess, [&, route](HttpCall& call) {

@@ -100,6 +100,15 @@ def edit_tokenizer(vocab=(), merges=(), added_tokens=(), **changes):
     return lambda checkpoint: (checkpoint / "tokenizer.json").write_text(json.dumps(tokenizer))
 
 
+def write_json(name, **content):
+    return lambda checkpoint: (checkpoint / name).write_text(json.dumps(content))
+
+
+def add_token_settings(token_id, content, **flags):
+    return write_json("tokenizer_config.json",
+                      added_tokens_decoder={token_id: {"content": content} | flags})
+
+
 def make_post_processor(name, token_id):
     return {"type": "TemplateProcessing", "special_tokens": {name: {"ids": [token_id]}},
             "single": [{"SpecialToken": {"id": name}}, {"Sequence": {"id": "A"}}]}
@@ -111,7 +120,19 @@ BIAS = "model.layers.0.self_attn.q_proj.bias"
 
 @pytest.mark.parametrize("damage, message", [
     (edit_config(model_type="llama"), 'olmoe or qwen3_moe; got "llama"'),
-    (edit_config(rope_scaling={"rope_type": "yarn"}), "rope_scaling must be null"),
+    (edit_config(rope_scaling={"rope_type": "yarn"}), 'rope_scaling.rope_type must be "default"'),
+    (edit_config(rope_parameters={"type": "linear"}), 'rope_parameters.type must be "default"'),
+    (edit_config(rope_parameters={"full_attention": {}}), "full_attention must be null"),
+    (edit_config(partial_rotary_factor=0.5), "partial_rotary_factor must be 1"),
+    (edit_config(is_causal=False), "is_causal must be true"),
+    (edit_config(transformers_weights="other.safetensors"), "transformers_weights must be null"),
+    (write_json("adapter_config.json"), "merge the adapter"),
+    (add_token_settings(TOKEN_COUNT, "<think>"), f"token {TOKEN_COUNT} of tokenizer_config.json"),
+    (add_token_settings(END_OF_TEXT, "<|im_end|>"), f"token {END_OF_TEXT} of tokenizer_config"),
+    (add_token_settings(MESSAGE_END, "<|im_end|>", rstrip=True), '"rstrip":true'),
+    (write_json("added_tokens.json", think=TOKEN_COUNT), f"token {TOKEN_COUNT} of added_tokens"),
+    (write_json("special_tokens_map.json", eos_token="</s>"), "eos_token of special_tokens_map"),
+    (write_json("tokenizer_config.json", add_prefix_space=True), "add_prefix_space of"),
     (edit_config(hidden_act="gelu"), 'hidden_act must be "silu"'),
     (edit_config(num_experts_per_tok=9), "num_experts_per_tok must be in [1, 8]; got 9"),
     (edit_config(head_dim=32), "head_dim must be a multiple of 64; got 32"),
@@ -151,6 +172,56 @@ def test_bad_checkpoint_is_named_and_keeps_previous_model(tmp_path, damage, mess
 
     assert result.returncode != 0 and message in result.stderr, result.stderr
     assert read_files(model) == files
+
+
+def import_with_config(directory, config, tensors):
+    checkpoint = write_checkpoint(directory, config, tensors)
+    return read_files(import_checkpoint(checkpoint, "--name=m"))
+
+
+@pytest.mark.parametrize("model_type, absent_keys, changes, explicit_values", [
+    ("olmoe", ["rms_norm_eps", "rope_theta"], {}, {"rms_norm_eps": 1e-5, "rope_theta": 1e4}),
+    ("granitemoe", ["rms_norm_eps"], {}, {"rms_norm_eps": 1e-6}),
+    ("mixtral", ["rope_theta", "num_experts_per_tok"], {}, {"rope_theta": 1e6}),
+    ("mixtral", [], {"rope_scaling": {"rope_type": "default"}, "partial_rotary_factor": 1}, {}),
+    ("mixtral", [], {"rope_parameters": {"rope_type": "default"}, "hidden_act": "swish"}, {}),
+    ("mixtral", [], {"rope_parameters": {"rope_theta": 5}, "rope_scaling": {"rope_theta": 500}},
+     {"rope_theta": 500}),
+    ("mixtral", [], {"tie_word_embeddings": True}, {}),
+    ("mixtral", [], {"sliding_window": 64, "use_sliding_window": False},
+     {"max_position_embeddings": 64}),
+    ("qwen3_moe", [], {"sliding_window": 64}, {}),
+    ("qwen3_moe", [], {"use_sliding_window": True, "max_position_embeddings": 8192},
+     {"max_position_embeddings": 4096})])
+def test_settings_have_their_meaning_in_transformers(tmp_path, model_type, absent_keys, changes,
+                                                     explicit_values):
+    config = make_config(model_type, num_hidden_layers=1)
+    tensors = generate_tensors(config)
+    implicit_config = {key: value for key, value in config.items() if key not in absent_keys}
+
+    assert (import_with_config(tmp_path / "a", implicit_config | changes, tensors)
+            == import_with_config(tmp_path / "b", config | explicit_values, tensors))
+
+
+def test_single_file_takes_precedence_over_a_stale_index(tmp_path):
+    config = make_config("mixtral")
+    write_checkpoint(tmp_path / "a", config, shard_count=2)
+    tensors = {name: -values for name, values in generate_tensors(config).items()}
+
+    assert (import_with_config(tmp_path / "a", config, tensors)
+            == import_with_config(tmp_path / "b", config, tensors))
+
+
+@pytest.mark.parametrize("settings, expected", [
+    ({"bos_token": "<|im_start|>"}, MESSAGE_START), ({"bos_token": None}, END_OF_TEXT)])
+def test_tokenizer_info_has_a_prefix_token_that_prompts_lack(tmp_path, start_cluster, settings,
+                                                             expected):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config("mixtral"))
+    write_json("tokenizer_config.json", **settings)(checkpoint)
+
+    client = start_cluster(model_dir=import_checkpoint(checkpoint)).make_client()
+
+    assert client.get_json("/tokenizer_info")["bos_token_id"] == expected
 
 
 def test_added_token_may_repeat_a_piece(tmp_path):

@@ -100,12 +100,15 @@ def test_architecture_agrees_and_each_control_does_not(tmp_path, model_type):
 def train_tokenizer(kind):
     """Returns a small tokenizer with the pipeline of a family."""
     from tokenizers import AddedToken, Regex, normalizers, pre_tokenizers, processors
-    is_byte_level = kind in ("split", "digits")
+    is_byte_level = kind in ("split", "dialect", "digits")
     tokenizer = tokenizers.Tokenizer(tokenizers.models.BPE(byte_fallback=not is_byte_level))
     if kind == "split":
         pattern = (r"(?i:'s|'t|'ll)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*"
                    r"|\s*[\r\n]+|\s+(?!\S)|\s+")
         first_step = pre_tokenizers.Split(Regex(pattern), "isolated")
+    elif kind == "dialect":  # PCRE reads each alternative differently.
+        first_step = pre_tokenizers.Split(
+            Regex(r"[\p{Ll}&&[^\p{Greek}]]+|\p{N}{1,3}+|\s+$|^\S|\h{,2}"), "isolated")
     else:
         first_step = pre_tokenizers.Digits(individual_digits=True)
     if is_byte_level:
@@ -139,7 +142,7 @@ def assert_equal_token_ids(client, tokenizer):
         assert actual == tokenizer.encode(text).ids, repr(text[:200])
 
 
-@pytest.mark.parametrize("kind", ["split", "digits", "metaspace", "prepend"])
+@pytest.mark.parametrize("kind", ["split", "dialect", "digits", "metaspace", "prepend"])
 def test_token_ids_are_equal(tmp_path, start_cluster, kind):
     tokenizer = train_tokenizer(kind)
     checkpoint = write_checkpoint(tmp_path / "a",
@@ -147,6 +150,18 @@ def test_token_ids_are_equal(tmp_path, start_cluster, kind):
     tokenizer.save(str(checkpoint / "tokenizer.json"))
     assert_equal_token_ids(start_cluster(model_dir=import_checkpoint(checkpoint)).make_client(),
                            tokenizer)
+
+
+def test_nfc_is_equal_for_every_character(tmp_path, start_cluster):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config("mixtral"))
+    client = start_cluster(model_dir=import_checkpoint(checkpoint)).make_client()
+    characters = [chr(code) for code in range(0x30000) if not 0xD800 <= code < 0xE000]
+    normalizer = tokenizers.normalizers.NFC()
+    for template in ("a\u0345{}\u0334", "\uac00{}", "e{}\u0301", "\U00011935{}", "\u1100{}\u11a8"):
+        for start in range(0, len(characters), 10000):
+            text = "".join(map(template.format, characters[start:start + 10000]))
+            tokens = client.post_json("/tokenize", {"prompt": text})["tokens"]
+            assert spell_tokens(tokens) == normalizer.normalize_str(text)
 
 
 @pytest.mark.skipif("MOESERVE_QWEN3_TEMPLATE" not in os.environ,

@@ -78,14 +78,19 @@ absl::StatusOr<std::string> HandleDetokenize(std::string_view body,
 }
 
 // Clients tokenize these texts to find the ids, which would give other tokens.
-std::string FormatTokenizerInfo(const Tokenizer& tokenizer) {
+std::string FormatTokenizerInfo(const ModelConfig& config,
+                                const Tokenizer& tokenizer) {
   const std::vector<TokenId>& prefix = tokenizer.prompt_prefix();
-  return json::serialize(json::object{
-      {"bos_token", nullptr},
-      {"eos_token", nullptr},
-      {"bos_token_id", prefix.empty() ? json::value() : json::value(prefix[0])},
-      {"eos_token_id", tokenizer.eos_token()},
-      {"vocab_size", tokenizer.vocabulary_size()}});
+  TokenId bos_token = prefix.empty() ? config.bos_token : prefix[0];
+  // A stored model can have 0 in place of its checkpoint's id.
+  if (tokenizer.GetKind(bos_token) != TokenKind::kSpecial)
+    bos_token = tokenizer.eos_token();
+  return json::serialize(
+      json::object{{"bos_token", nullptr},
+                   {"eos_token", nullptr},
+                   {"bos_token_id", bos_token},
+                   {"eos_token_id", tokenizer.eos_token()},
+                   {"vocab_size", tokenizer.vocabulary_size()}});
 }
 
 std::string FormatModelList(const ModelConfig& config, int64_t created) {

@@ -36,7 +36,8 @@ absl::StatusOr<std::string> HandleGetModel(std::string_view name,
                                            int64_t created);
 
 // GET /tokenizer_info.
-std::string FormatTokenizerInfo(const Tokenizer& tokenizer);
+std::string FormatTokenizerInfo(const ModelConfig& config,
+                                const Tokenizer& tokenizer);
 
 }  // namespace moeserve
 

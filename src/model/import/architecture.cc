@@ -12,6 +12,9 @@ namespace moeserve {
 
 struct Architecture::Family {
   std::string_view model_type;
+  // The values that transformers gives to absent keys, as a JSON object. Every
+  // saved configuration has the dimensions that these omit.
+  std::string_view defaults;
   const char* intermediate_size_key = "intermediate_size";
   // Tensor names, after "model.layers.L.".
   std::string_view router;
@@ -22,32 +25,44 @@ struct Architecture::Family {
   QueryKeyNorm query_key_norm = QueryKeyNorm::kNone;
   bool reads_norm_topk_prob = false;
   bool reads_multipliers = false;
+  bool reads_use_sliding_window = false;
 };
 
 namespace {
 
 constexpr std::array<Architecture::Family, 4> kFamilies = {{
     {.model_type = "granitemoe",
+     .defaults = R"({"rms_norm_eps": 1e-6, "rope_theta": 1e4,
+         "num_experts_per_tok": 2, "max_position_embeddings": 2048})",
      .router = "block_sparse_moe.router.layer",
      .experts = "block_sparse_moe",
      .reads_multipliers = true},
     {.model_type = "mixtral",
+     .defaults = R"({"rms_norm_eps": 1e-5, "rope_theta": 1e6,
+         "num_experts_per_tok": 2, "max_position_embeddings": 131072,
+         "num_key_value_heads": 8})",
      .router = "block_sparse_moe.gate",
      .experts = "block_sparse_moe.experts",
      .matrices = {"w1", "w3", "w2"}},
     {.model_type = "olmoe",
+     .defaults = R"({"rms_norm_eps": 1e-5, "rope_theta": 1e4,
+         "num_experts_per_tok": 8, "max_position_embeddings": 4096})",
      .router = "mlp.gate",
      .experts = "mlp.experts",
      .matrices = {"gate_proj", "up_proj", "down_proj"},
      .query_key_norm = QueryKeyNorm::kPerProjection,
      .reads_norm_topk_prob = true},
     {.model_type = "qwen3_moe",
+     .defaults = R"({"rms_norm_eps": 1e-6, "rope_theta": 1e4,
+         "num_experts_per_tok": 8, "max_position_embeddings": 32768,
+         "num_key_value_heads": 4, "sliding_window": 4096})",
      .intermediate_size_key = "moe_intermediate_size",
      .router = "mlp.gate",
      .experts = "mlp.experts",
      .matrices = {"gate_proj", "up_proj", "down_proj"},
      .query_key_norm = QueryKeyNorm::kPerHead,
-     .reads_norm_topk_prob = true},
+     .reads_norm_topk_prob = true,
+     .reads_use_sliding_window = true},
 }};
 
 absl::StatusOr<const Architecture::Family*> FindFamily(
@@ -62,24 +77,71 @@ absl::StatusOr<const Architecture::Family*> FindFamily(
                   type));
 }
 
-// Rejects the settings that would change the result, and have no tensor.
+absl::Status MakeSettingError(std::string_view name,
+                              const json::value& expected,
+                              const json::value& value) {
+  return absl::InvalidArgumentError(fmt::format("{} must be {}; got {:.200}",
+                                                name, json::serialize(expected),
+                                                json::serialize(value)));
+}
+
+// With ReadDimensions() and ReadMultipliers(), this covers each key by which
+// transformers changes the logits of these families. Null is always accepted.
 absl::Status CheckFixedSettings(const json::value& root) {
-  const std::pair<std::string_view, json::value> settings[] = {
-      {"/hidden_act", "silu"},
-      {"/clip_qkv", nullptr},
-      {"/quantization_config", nullptr},
-      {"/rope_scaling", nullptr},
-      {"/rope_parameters/rope_type", "default"},
-      {"/partial_rotary_factor", 1.0},
-      {"/rope_parameters/partial_rotary_factor", 1.0}};
-  for (const auto& [path, expected] : settings) {
-    const json::value* value = FindJson(root, path);
-    if (value == nullptr || *value == expected) continue;
-    return absl::InvalidArgumentError(
-        fmt::format("{} must be {}; got {:.200}", path.substr(1),
-                    json::serialize(expected), json::serialize(*value)));
+  const std::pair<std::string, json::value> settings[] = {
+      {"attention_bias", false},
+      {"clip_qkv", nullptr},
+      {"configuration_files", nullptr},
+      {"decoder_sparse_step", 1},
+      {"hidden_act",
+       GetJsonString(root, "/hidden_act") == "swish" ? "swish" : "silu"},
+      {"is_causal", true},
+      {"is_encoder_decoder", false},
+      {"mlp_only_layers", json::array()},
+      {"num_kv_shared_layers", 0},
+      {"quantization_config", nullptr},
+      {"transformers_weights", nullptr}};
+  for (const auto& [name, expected] : settings) {
+    const json::value* value = FindJson(root, "/" + name);
+    if (value != nullptr && *value != expected)
+      return MakeSettingError(name, expected, *value);
   }
   return absl::OkStatus();
+}
+
+// Accepts only unscaled rotations of whole heads.
+absl::Status CheckRopeSetting(const std::string& prefix, const std::string& key,
+                              const json::value& value) {
+  if (key == "rope_theta" || value.is_null()) return absl::OkStatus();
+  if (key == "rope_type" || key == "type") {
+    return value == "default"
+               ? absl::OkStatus()
+               : MakeSettingError(prefix + key, "default", value);
+  }
+  if (key == "partial_rotary_factor") {
+    return GetJsonNumber(value, "") == 1
+               ? absl::OkStatus()
+               : MakeSettingError(prefix + key, 1, value);
+  }
+  return MakeSettingError(prefix + key, nullptr, value);
+}
+
+absl::Status ReadRopeTheta(const json::value& root, float& theta) {
+  if (const json::value* factor = FindJson(root, "/partial_rotary_factor"))
+    RETURN_IF_ERROR(CheckRopeSetting("", "partial_rotary_factor", *factor));
+  // The older name takes precedence, unless it is empty.
+  const json::value* scaling = FindJson(root, "/rope_scaling");
+  const std::string name = scaling != nullptr && *scaling != json::object()
+                               ? "rope_scaling"
+                               : "rope_parameters";
+  const json::value* rope = FindJson(root, "/" + name);
+  if (rope == nullptr) return ReadRequiredField(root, "rope_theta", theta);
+  if (!rope->is_object()) return MakeSettingError(name, nullptr, *rope);
+  for (const auto& entry : rope->get_object())
+    RETURN_IF_ERROR(
+        CheckRopeSetting(name + ".", std::string(entry.key()), entry.value()));
+  return ReadRequiredField(FindJson(*rope, "/rope_theta") ? *rope : root,
+                           "rope_theta", theta);
 }
 
 }  // namespace
@@ -88,10 +150,13 @@ absl::Status Architecture::CheckModelType(const json::value& root) {
   return FindFamily(root).status();
 }
 
-absl::StatusOr<Architecture> Architecture::Parse(const json::value& root,
+absl::StatusOr<Architecture> Architecture::Parse(json::value root,
                                                  bool has_output_head) {
   Architecture result;
   ASSIGN_OR_RETURN(result.family_, FindFamily(root));
+  ASSIGN_OR_RETURN(const json::object defaults,
+                   ParseJsonObject(result.family_->defaults));
+  root.as_object().insert(defaults.begin(), defaults.end());
   RETURN_IF_ERROR(CheckFixedSettings(root));
   RETURN_IF_ERROR(result.ReadDimensions(root));
   ModelConfig& config = result.config_;
@@ -102,10 +167,11 @@ absl::StatusOr<Architecture> Architecture::Parse(const json::value& root,
     RETURN_IF_ERROR(ReadOptionalField(root, "norm_topk_prob", is_normalized));
     if (!is_normalized) config.gate_softmax = GateSoftmax::kOverAll;
   }
-  // Older versions of transformers omit this key if it is true.
-  result.has_tied_embeddings_ = !has_output_head;
-  RETURN_IF_ERROR(ReadOptionalField(root, "tie_word_embeddings",
-                                    result.has_tied_embeddings_));
+  // Older versions of transformers omit this key if it is true. A stored head
+  // is used in any case.
+  bool is_tied = true;
+  RETURN_IF_ERROR(ReadOptionalField(root, "tie_word_embeddings", is_tied));
+  result.has_tied_embeddings_ = is_tied && !has_output_head;
   RETURN_IF_ERROR(ValidateModelConfig(config));
   if (result.family_->reads_multipliers)
     RETURN_IF_ERROR(result.ReadMultipliers(root));
@@ -132,17 +198,18 @@ absl::Status Architecture::ReadDimensions(const json::value& root) {
   RETURN_IF_ERROR(ReadOptionalField(root, "head_dim", config_.head_size));
   RETURN_IF_ERROR(
       ReadRequiredField(root, "rms_norm_eps", config_.norm_epsilon));
-  const json::value* rope = FindJson(root, "/rope_parameters");
-  RETURN_IF_ERROR(ReadRequiredField(rope != nullptr ? *rope : root,
-                                    "rope_theta", config_.rope_theta));
-  // Within a sliding window, attention is the same as without one.
+  RETURN_IF_ERROR(ReadRopeTheta(root, config_.rope_theta));
+  // Within a sliding window or a chunk, attention is the same as without one.
   int window_size = kMaxContextLength;
-  bool has_window = true;
-  RETURN_IF_ERROR(ReadOptionalField(root, "use_sliding_window", has_window));
+  int chunk_size = kMaxContextLength;
+  bool has_window = !family_->reads_use_sliding_window;
+  if (!has_window)
+    RETURN_IF_ERROR(ReadOptionalField(root, "use_sliding_window", has_window));
   if (has_window)
     RETURN_IF_ERROR(ReadOptionalField(root, "sliding_window", window_size));
-  config_.context_length =
-      std::min({config_.context_length, window_size, kMaxContextLength});
+  RETURN_IF_ERROR(ReadOptionalField(root, "attention_chunk_size", chunk_size));
+  config_.context_length = std::min(
+      {config_.context_length, window_size, chunk_size, kMaxContextLength});
   return absl::OkStatus();
 }
 

@@ -35,7 +35,7 @@ class Architecture {
 
   // `root` is the checkpoint's config.json. Returns an error that names any
   // setting that is not implemented.
-  static absl::StatusOr<Architecture> Parse(const json::value& root,
+  static absl::StatusOr<Architecture> Parse(json::value root,
                                             bool has_output_head);
 
   // Returns an error unless `root` has a supported model_type.

@@ -66,10 +66,20 @@ absl::StatusOr<CheckpointTensor> ParseTensorEntry(const json::value& entry,
 
 absl::StatusOr<std::set<std::string>> ListShards(
     const std::filesystem::path& directory) {
+  // transformers would apply it to the weights.
+  if (std::error_code error;
+      std::filesystem::exists(directory / "adapter_config.json", error)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} has an adapter_config.json; merge the adapter into the weights",
+        directory.string()));
+  }
+  constexpr char kSingleFileName[] = "model.safetensors";
   const std::filesystem::path path = directory / "model.safetensors.index.json";
+  if (std::error_code error;
+      std::filesystem::exists(directory / kSingleFileName, error) ||
+      !std::filesystem::exists(path, error))
+    return std::set<std::string>{kSingleFileName};
   const absl::StatusOr<json::value> index = ReadJsonFile(path);
-  if (absl::IsNotFound(index.status()))
-    return std::set<std::string>{"model.safetensors"};
   RETURN_IF_ERROR(index.status());
   std::map<std::string, std::string> shards_by_tensor;
   const absl::Status status =

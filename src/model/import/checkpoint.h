@@ -33,8 +33,8 @@ absl::StatusOr<CheckpointTensors> ParseCheckpointHeader(
 // The float weights of a Hugging Face checkpoint. Thread-safe.
 class Checkpoint {
  public:
-  // Opens model.safetensors, or each shard of model.safetensors.index.json, and
-  // verifies that it is complete.
+  // Opens model.safetensors, or else each shard of
+  // model.safetensors.index.json, and verifies that it is complete.
   static absl::StatusOr<Checkpoint> Open(
       const std::filesystem::path& directory);
 

@@ -10,6 +10,7 @@
 #include "base/progress_counter.h"
 #include "base/text_file.h"
 #include "model/checksum.h"
+#include "model/import/tokenizer_settings.h"
 #include "model/import/weight_converter.h"
 #include "model/manifest.h"
 #include "model/model_directory.h"
@@ -25,57 +26,9 @@ namespace fs = std::filesystem;
 // Limits the thread count, since each thread holds two copies of an expert.
 constexpr size_t kMaxExpertBufferByteCount = size_t{1} << 30;
 
-absl::StatusOr<json::value> ReadOptionalJsonFile(const fs::path& path) {
-  absl::StatusOr<json::value> root = ReadJsonFile(path);
-  if (absl::IsNotFound(root.status())) return json::value();
-  return root;
-}
-
-// An output ends at any token that one of the three files names.
-absl::Status ReadEosTokens(const fs::path& directory, const json::value& root,
-                           const JsonTokenizer& tokenizer,
-                           ModelConfig& config) {
-  ASSIGN_OR_RETURN(const json::value generation,
-                   ReadOptionalJsonFile(directory / "generation_config.json"));
-  ASSIGN_OR_RETURN(const json::value settings,
-                   ReadOptionalJsonFile(directory / "tokenizer_config.json"));
-  std::vector<TokenId> tokens;
-  const auto add_token = [&](TokenId token) {
-    if (std::ranges::count(tokens, token) == 0) tokens.push_back(token);
-  };
-  for (const char* path : {"/eos_token", "/eos_token/content"}) {
-    const std::string_view name = GetJsonString(settings, path);
-    if (name.empty()) continue;
-    const TokenId token = tokenizer.FindSpecialToken(name);
-    if (token < 0) {
-      return absl::InvalidArgumentError(
-          fmt::format("eos_token of tokenizer_config.json must be a special "
-                      "token of {}; got {:.80}",
-                      kJsonTokenizerFileName, name));
-    }
-    add_token(token);
-  }
-  for (const json::value* source : {&generation, &root}) {
-    const json::value* ids = FindJson(*source, "/eos_token_id");
-    if (ids == nullptr) continue;
-    for (const json::value& id :
-         ids->is_array()
-             ? std::span(ids->get_array().data(), ids->get_array().size())
-             : std::span(ids, 1)) {
-      ASSIGN_OR_RETURN(const TokenId token,
-                       ConvertJson<TokenId>(id, "eos_token_id"));
-      add_token(token);
-    }
-  }
-  if (tokens.empty())
-    return absl::InvalidArgumentError("eos_token_id is missing");
-  config.eos_token = tokens[0];
-  config.other_eos_tokens.assign(tokens.begin() + 1, tokens.end());
-  return absl::OkStatus();
-}
-
 // Returns ModelManifest::chat_format.
-absl::StatusOr<std::string> SelectChatFormat(const ImportOptions& options) {
+absl::StatusOr<std::string> SelectChatFormat(
+    const ImportOptions& options, const TokenizerSettings& settings) {
   if (!options.chat_format.empty()) {
     const std::string built_in = GetBuiltInChatFormat(options.chat_format);
     if (!built_in.empty()) return built_in;
@@ -89,16 +42,7 @@ absl::StatusOr<std::string> SelectChatFormat(const ImportOptions& options) {
     RETURN_IF_ERROR(format.status());
     return json::serialize(*format);
   }
-  const fs::path& directory = options.checkpoint_directory;
-  absl::StatusOr<std::string> source =
-      ReadFile(directory / "chat_template.jinja");
-  if (absl::IsNotFound(source.status())) {
-    ASSIGN_OR_RETURN(const json::value settings,
-                     ReadOptionalJsonFile(directory / "tokenizer_config.json"));
-    source = std::string(GetJsonString(settings, "/chat_template"));
-  }
-  RETURN_IF_ERROR(source.status());
-  return GetChatFormatOfTemplate(*source);
+  return GetChatFormatOfTemplate(settings.chat_template());
 }
 
 absl::StatusOr<ModelManifest> DescribeModel(const ImportOptions& options,
@@ -137,8 +81,10 @@ absl::StatusOr<ModelManifest> DescribeModel(const ImportOptions& options,
   }
   config.context_length =
       options.context_length.value_or(config.context_length);
-  RETURN_IF_ERROR(ReadEosTokens(directory, root, *tokenizer, config));
-  ASSIGN_OR_RETURN(manifest.chat_format, SelectChatFormat(options));
+  ASSIGN_OR_RETURN(const auto settings, TokenizerSettings::Load(directory));
+  RETURN_IF_ERROR(settings.CheckTokenizer(*tokenizer));
+  RETURN_IF_ERROR(settings.ReadSpecialTokens(root, *tokenizer, config));
+  ASSIGN_OR_RETURN(manifest.chat_format, SelectChatFormat(options, settings));
   // The nodes make the same checks.
   RETURN_IF_ERROR(ParseManifest(SerializeManifest(manifest)).status());
   RETURN_IF_ERROR(Tokenizer::ParseImported(tokenizer_text, manifest).status());

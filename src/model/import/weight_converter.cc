@@ -39,7 +39,7 @@ absl::Status WeightConverter::CheckTensors() const {
       sources.insert(sources.end(), {gate, up, down});
     }
   }
-  std::set<std::string> used_names = {"lm_head.weight"};  // Even if it is tied.
+  std::set<std::string> used_names;
   for (const TensorSource& source : sources) {
     const auto entry = checkpoint_.tensors().find(source.name);
     if (entry == checkpoint_.tensors().end())

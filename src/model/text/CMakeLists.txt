@@ -1,2 +1,2 @@
 add_module(text DEPENDS grammar model protobuf::libprotobuf
-           PkgConfig::pcre2 PkgConfig::utf8proc)
+           PkgConfig::oniguruma PkgConfig::utf8proc)

@@ -3,13 +3,12 @@
 #include <utf8proc.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <memory>
 
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_replace.h"
 #include "fmt/format.h"
 #include "model/manifest.h"
+#include "model/text/nfc_normalizer.h"
 #include "model/text/tokenizer.h"
 
 namespace moeserve {
@@ -70,17 +69,6 @@ std::vector<int> ListBytesByCodePoint() {
     }
   }
   return bytes;
-}
-
-std::string ComposeCanonically(std::string_view text) {
-  utf8proc_uint8_t* result = nullptr;
-  const utf8proc_ssize_t size = utf8proc_map(
-      reinterpret_cast<const utf8proc_uint8_t*>(text.data()), std::ssize(text),
-      &result,
-      static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE));
-  const std::unique_ptr<void, decltype(&std::free)> owner(result, std::free);
-  return size < 0 ? std::string(text)
-                  : std::string(reinterpret_cast<char*>(result), size);
 }
 
 }  // namespace
@@ -207,7 +195,6 @@ absl::StatusOr<JsonTokenizer::PieceIds> JsonTokenizer::ReadPieceIds(
 
 absl::Status JsonTokenizer::ReadAddedTokens(const json::array& entries,
                                             const PieceIds& piece_ids) {
-  PieceIds added_ids;
   TokenId next_id = static_cast<TokenId>(piece_ids.size());
   for (const json::value& entry : entries) {
     TokenId id = 0;
@@ -215,7 +202,7 @@ absl::Status JsonTokenizer::ReadAddedTokens(const json::array& entries,
     RETURN_IF_ERROR(ReadRequiredField(entry, "id", id));
     RETURN_IF_ERROR(ReadRequiredField(entry, "content", token.text));
     RETURN_IF_ERROR(AssignId(id, token.text));
-    if (!added_ids.emplace(token.text, id).second) {
+    if (!added_ids_.emplace(token.text, id).second) {
       return absl::InvalidArgumentError(fmt::format(
           "the added token {} is listed twice", QuoteToken(token.text)));
     }
@@ -371,11 +358,14 @@ absl::Status JsonTokenizer::ReadPostProcessor(const json::value& processor) {
   return absl::OkStatus();
 }
 
+TokenId JsonTokenizer::FindAddedToken(std::string_view name) const {
+  const auto entry = added_ids_.find(std::string(name));
+  return entry == added_ids_.end() ? -1 : entry->second;
+}
+
 TokenId JsonTokenizer::FindSpecialToken(std::string_view name) const {
-  const auto token = std::ranges::find_if(tokens_, [&](const Token& token) {
-    return token.is_special && token.is_added && token.text == name;
-  });
-  return token == tokens_.end() ? -1 : token - tokens_.begin();
+  const TokenId token = FindAddedToken(name);
+  return token >= 0 && tokens_[token].is_special ? token : -1;
 }
 
 std::vector<TokenId> JsonTokenizer::Encode(std::string_view text,
@@ -400,8 +390,7 @@ std::vector<TokenId> JsonTokenizer::Encode(std::string_view text,
 
 std::string JsonTokenizer::Normalize(std::string_view text,
                                      bool is_first) const {
-  std::string result =
-      applies_nfc_ ? ComposeCanonically(text) : std::string(text);
+  std::string result = applies_nfc_ ? NormalizeToNfc(text) : std::string(text);
   if (has_space_symbol_) absl::StrReplaceAll({{kSpaceSymbol, " "}}, &result);
   const bool needs_space =
       space_prefix_ == SpacePrefix::kIfAbsent ||

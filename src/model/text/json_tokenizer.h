@@ -36,12 +36,16 @@ class JsonTokenizer {
   // source of the prompt.
   std::vector<TokenId> Encode(std::string_view text, bool is_first) const;
 
-  // Returns -1 if no special token has `name`.
+  // These return -1 if no such token has `name`.
+  TokenId FindAddedToken(std::string_view name) const;
   TokenId FindSpecialToken(std::string_view name) const;
 
   const std::vector<Token>& tokens() const { return tokens_; }  // By id.
   // The special tokens before a completion's prompt.
   const std::vector<TokenId>& prompt_prefix() const { return prompt_prefix_; }
+  bool adds_prefix_space() const {
+    return space_prefix_ != SpacePrefix::kNever;
+  }
 
  private:
   // By the names that the file uses.
@@ -78,6 +82,7 @@ class JsonTokenizer {
   void AppendWord(std::string_view word, std::vector<TokenId>& output) const;
 
   std::vector<Token> tokens_;
+  PieceIds added_ids_;
   std::vector<TokenId> prompt_prefix_;
   AddedTokens raw_tokens_;         // Matched before normalization.
   AddedTokens normalized_tokens_;  // Matched after it.

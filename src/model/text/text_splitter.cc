@@ -1,39 +1,36 @@
 #include "model/text/text_splitter.h"
 
-#define PCRE2_CODE_UNIT_WIDTH 8
-#include <pcre2.h>
+#include <oniguruma.h>
 
 #include <array>
+#include <mutex>
 
 #include "absl/strings/ascii.h"
-#include "absl/strings/str_replace.h"
 #include "fmt/format.h"
 
 namespace moeserve {
 
 absl::StatusOr<TextSplitter> TextSplitter::Compile(const std::string& pattern) {
-  // PCRE2's \s also matches U+180E, unlike that of Hugging Face's tokenizers.
-  const std::string translated =
-      absl::StrReplaceAll(pattern, {{R"(\\)", R"(\\)"},
-                                    {R"(\s)", R"(\p{White_Space})"},
-                                    {R"(\S)", R"(\P{White_Space})"}});
-  int error = 0;
-  PCRE2_SIZE offset = 0;
-  pcre2_code* const code = pcre2_compile(
-      reinterpret_cast<PCRE2_SPTR>(translated.data()), translated.size(),
-      PCRE2_UTF | PCRE2_UCP | PCRE2_NEVER_BACKSLASH_C, &error, &offset,
-      nullptr);
-  if (code == nullptr) {
-    std::array<PCRE2_UCHAR, 256> message{};
-    pcre2_get_error_message(error, message.data(), message.size());
+  // Oniguruma initializes its global tables without a lock.
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  OnigEncoding encoding = ONIG_ENCODING_UTF8;
+  onig_initialize(&encoding, 1);
+  const auto* begin = reinterpret_cast<const OnigUChar*>(pattern.data());
+  OnigRegex code = nullptr;
+  OnigErrorInfo error_info{};
+  const int error =
+      onig_new(&code, begin, begin + pattern.size(), ONIG_OPTION_NONE, encoding,
+               ONIG_SYNTAX_ONIGURUMA, &error_info);
+  if (error != ONIG_NORMAL) {
+    std::array<OnigUChar, ONIG_MAX_ERROR_MESSAGE_LEN> message{};
+    onig_error_code_to_str(message.data(), error, &error_info);
     return absl::InvalidArgumentError(
         fmt::format("the pattern {:.200} is invalid: {}", pattern,
                     reinterpret_cast<const char*>(message.data())));
   }
-  pcre2_jit_compile(code,
-                    PCRE2_JIT_COMPLETE);  // An error leaves the interpreter.
   TextSplitter splitter;
-  splitter.code_.reset(code, pcre2_code_free);
+  splitter.code_.reset(code, onig_free);
   return splitter;
 }
 
@@ -47,23 +44,31 @@ std::string TextSplitter::Escape(std::string_view text) {
 }
 
 void TextSplitter::Split(std::string_view text, Visitor visit) const {
-  thread_local const std::unique_ptr<pcre2_match_data,
-                                     decltype(&pcre2_match_data_free)>
-      match(pcre2_match_data_create(1, nullptr), pcre2_match_data_free);
+  constexpr auto kFreeRegion = [](OnigRegion* region) {
+    onig_region_free(region, /*free_self=*/1);
+  };
+  thread_local const std::unique_ptr<OnigRegion, decltype(kFreeRegion)> match(
+      onig_region_new());
+  const auto* const bytes = reinterpret_cast<const OnigUChar*>(text.data());
+  const auto* const text_end = bytes + text.size();
+  size_t visited_size = 0;
   size_t offset = 0;
   while (offset < text.size() &&
-         pcre2_match(static_cast<const pcre2_code*>(code_.get()),
-                     reinterpret_cast<PCRE2_SPTR>(text.data()), text.size(),
-                     offset, PCRE2_NO_UTF_CHECK | PCRE2_NOTEMPTY, match.get(),
-                     nullptr) >= 0) {
+         onig_search(static_cast<OnigRegex>(code_.get()), bytes, text_end,
+                     bytes + offset, text_end, match.get(),
+                     ONIG_OPTION_NONE) >= 0) {
     // `visit` may use `match` again.
-    const size_t begin = pcre2_get_ovector_pointer(match.get())[0];
-    const size_t end = pcre2_get_ovector_pointer(match.get())[1];
-    if (begin > offset) visit(text.substr(offset, begin - offset), false);
-    visit(text.substr(begin, end - begin), true);
-    offset = end;
+    const size_t begin = match->beg[0];
+    const size_t end = match->end[0];
+    if (begin > visited_size)
+      visit(text.substr(visited_size, begin - visited_size), false);
+    if (end > begin) visit(text.substr(begin, end - begin), true);
+    visited_size = end;
+    offset = end > offset
+                 ? end
+                 : offset + ONIG_ENCODING_UTF8->mbc_enc_len(bytes + offset);
   }
-  if (offset < text.size()) visit(text.substr(offset), false);
+  if (visited_size < text.size()) visit(text.substr(visited_size), false);
 }
 
 }  // namespace moeserve

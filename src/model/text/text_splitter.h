@@ -15,20 +15,20 @@ class TextSplitter {
  public:
   using Visitor = absl::FunctionRef<void(std::string_view part, bool is_match)>;
 
-  // `pattern` has the syntax of tokenizer.json.
+  // `pattern` is for Oniguruma, the engine of Hugging Face's `tokenizers`.
   static absl::StatusOr<TextSplitter> Compile(const std::string& pattern);
 
   // Returns the pattern that matches `text` literally.
   static std::string Escape(std::string_view text);
 
   // Visits each match and each range between matches, in order and unless it is
-  // empty. `text` must be valid UTF-8.
+  // empty. An empty match also ends a range. `text` must be valid UTF-8.
   void Split(std::string_view text, Visitor visit) const;
 
  private:
   TextSplitter() = default;
 
-  std::shared_ptr<void> code_;  // A pcre2_code.
+  std::shared_ptr<void> code_;  // An OnigRegexType.
 };
 
 }  // namespace moeserve
