@@ -1,10 +1,14 @@
 """Configures pgBackRest on the ledger hosts; see docs/backup.md."""
 
+import subprocess
+import tempfile
+
 from host_files import CONFIG_DIRECTORY, HostFiles
 from inventory import Host, Inventory
 from ledger import (BACKUP_PORT, POSTGRES_PORT, STATE_DIRECTORY, format_member_command,
                     add_ledger_authority)
 from secret_store import SecretStore
+from toml_table import InventoryError
 
 DEFAULT_OPTIONS = {
     "backup-standby": "y",
@@ -29,6 +33,18 @@ def format_section(name: str, options: dict[str, str]) -> str:
     return f"[{name}]\n" + "".join(f"{key}={value}\n" for key, value in options.items())
 
 
+def check_config(text: str) -> None:
+    """pgBackRest loads all options of a command for its help, and then opens no repository."""
+    with tempfile.NamedTemporaryFile("w") as file:
+        print(text, file=file, flush=True)
+        for command in ("backup", "archive-push", "archive-get", "restore"):
+            result = subprocess.run(["pgbackrest", f"--config={file.name}", "--stanza=moeserve",
+                                     "help", command], capture_output=True, text=True)
+            if result.returncode != 0:
+                raise InventoryError("pgBackRest refuses the table backup: "
+                                     + (result.stdout + result.stderr).strip())
+
+
 def add_backup(host: Host, inventory: Inventory, secrets: SecretStore, files: HostFiles) -> None:
     certificate, key = secrets.get_backup_key_pair(host)
     tls_files = {"ca-file": add_ledger_authority(secrets, files),
@@ -46,11 +62,13 @@ def add_backup(host: Host, inventory: Inventory, secrets: SecretStore, files: Ho
             options |= {f"host-{name}": path for name, path in tls_files.items()}
         stanza |= {f"pg{number}-{name}": value for name, value in options.items()}
     server = {"address": str(host.address), "port": str(BACKUP_PORT)} | tls_files
-    files.add_config("pgbackrest.conf", "".join([
+    config = "".join([
         format_section("global", DEFAULT_OPTIONS | inventory.backup_options
                        | {f"tls-server-{name}": value for name, value in server.items()}),
         *(f"tls-server-auth={peer.address}=moeserve\n" for peer in peers),
-        format_section("moeserve", stanza)]), group="postgres")
+        format_section("moeserve", stanza)])
+    check_config(config)
+    files.add_config("pgbackrest.conf", config, group="postgres")
     files.add_service("backup", format_member_command(inventory, "start-backups"), [
         "User=postgres", "StateDirectory=moeserve-ledger", "Nice=10",
         *inventory.list_backup_unit_settings()])

@@ -1,5 +1,5 @@
-"""Validates the inventory's table `backup`. pgBackRest ignores an unknown option, and reports an
-invalid one only on the ledger hosts. The names and limits are those of its version 2.45."""
+"""Validates the inventory's table `backup`. pgBackRest ignores an unknown option, and its errors
+can quote a secret. The names and limits are those of its version 2.45."""
 
 import dataclasses
 import difflib
@@ -46,7 +46,6 @@ TEXT = ValueType("a nonempty string", str.strip)
 # It needs no quoting in a unit.
 PATH = ValueType("an absolute path of letters, digits and . _ + -",
                  lambda text: re.fullmatch(r"/[\w./+-]*", text) and "//" not in text)
-PORT = make_integer_type(1, 65535)
 RETENTION_COUNT = make_integer_type(1, 9_999_999)
 COMPRESSION_LEVELS = {"zst": (-7, 22), "lz4": (-5, 12), "gz": (-1, 9), "bz2": (1, 9),
                       "none": (-7, 22)}
@@ -61,22 +60,19 @@ REPOSITORY_OPTIONS = {
     "retention-archive-type": make_choice_type("full", "diff", "incr"),
     "retention-full-type": make_choice_type("count", "time"),
     "retention-history": make_integer_type(0, 9_999_999),
+    "storage-ca-path": PATH,
+    "storage-port": make_integer_type(1, 65535),
     "storage-upload-chunk-size": make_size_type("64KiB", "1TiB"),
     "azure-key-type": make_choice_type("shared", "sas"),
     "gcs-key-type": make_choice_type("service", "token", "auto"),
-    "s3-key-type": make_choice_type("shared", "auto", "web-id"),
-    "host-type": make_choice_type("ssh", "tls"),
+    "s3-key-type": make_choice_type("shared", "auto"),  # No unit has the variables for "web-id".
     **dict.fromkeys(["azure-uri-style", "s3-uri-style"], make_choice_type("host", "path")),
     **dict.fromkeys(["bundle", "hardlink", "storage-verify-tls"], BOOLEAN),
-    **dict.fromkeys(["host-port", "storage-port"], PORT),
     **dict.fromkeys(["retention-archive", "retention-diff", "retention-full"], RETENTION_COUNT),
-    **dict.fromkeys(["host-ca-path", "host-config-include-path", "host-config-path",
-                     "storage-ca-path"], PATH),
     **dict.fromkeys("""
         cipher-pass storage-ca-file storage-host azure-account azure-container azure-endpoint
         azure-key gcs-bucket gcs-endpoint gcs-key s3-bucket s3-endpoint s3-key s3-key-secret
-        s3-kms-key-id s3-region s3-role s3-token host host-ca-file host-cert-file host-cmd
-        host-config host-key-file host-user""".split(), TEXT)}
+        s3-kms-key-id s3-region s3-role s3-token""".split(), TEXT)}
 OPTIONS = {
     "archive-get-queue-max": make_size_type("0", "4PiB"),
     "archive-push-queue-max": make_size_type("0", "4PiB"),
@@ -104,8 +100,6 @@ def check_option(table: Table, name: str, value_type: ValueType) -> None:
 
 def list_required_options(options: dict[str, str]) -> list[str]:
     """`options` are those of one repository, without their prefix."""
-    if "host" in options:  # That host configures the storage.
-        return ["host-cert-file", "host-key-file"] if options.get("host-type") == "tls" else []
     match options.get("type"):
         case "s3":
             has_keys = options.get("s3-key-type", "shared") == "shared"
@@ -141,8 +135,7 @@ def check_mounted_paths_differ(table: Table) -> None:
     names_by_path: dict[str, str] = {}
     for prefix in REPOSITORY_PREFIXES:
         name = prefix + "path"
-        if (name in table.values and prefix + "host" not in table.values
-                and table.values.get(prefix + "type", "posix") in MOUNTED_TYPES):
+        if name in table.values and table.values.get(prefix + "type", "posix") in MOUNTED_TYPES:
             first_name = names_by_path.setdefault(table.values[name].rstrip("/"), name)
             table.check_value(first_name == name, name,
                               f"different from {table.prefix}{first_name}")
@@ -150,6 +143,9 @@ def check_mounted_paths_differ(table: Table) -> None:
 
 def parse_backup_options(table: Table) -> dict[str, str]:
     for name in table.values:
+        table.check_value(not re.match(r"repo[0-9]+-host", name), name,
+                          "omitted, since a ledger host can back up only to a mounted repository "
+                          "or to object storage")
         if name not in OPTIONS:
             matches = difflib.get_close_matches(name.lower(), OPTIONS, n=1)
             raise InventoryError(f"unknown option {table.prefix}{name}; " + (

@@ -81,6 +81,8 @@ def build_rollout_plan(inventory: Inventory, files_by_name: dict[str, HostFiles]
                 secrets.get_password("cluster-secret").encode()).hexdigest(),
             "ledger_clients": json.loads(member_files[MEMBER_CONFIG_FILE])["client_hosts"]},
         "gateway_host": gateway.host.name,
+        "backup_hosts": [host.name for host in inventory.get_hosts("ledger")
+                         if inventory.backup_options],
         "summary_url": gateway.format_health_url(inventory).replace("/health", "/admin/summary"),
         "nodes": [{"host": str(node.host.address), "role": node.role, "machine": node.host.name,
                    "is_autoscaled": inventory.is_autoscaled(node.host)}

@@ -164,7 +164,6 @@
   ansible.builtin.import_playbook: roll.yml
   vars: {step: restart_gateway, action_name: restart, unit_role: gateway}
 
-# After the gateways, because those of 0.7.0 refuse requests during a switchover.
 - name: Restart the ledger members
   ansible.builtin.import_playbook: roll.yml
   vars: {step: restart_ledger, action_name: restart, unit_role: ledger, batch_limit: 1}
@@ -197,3 +196,12 @@
       when: skipped_hosts | length > 0
   vars:
     skipped_hosts: "{{ groups.moeserve_skipped | default([]) }}"
+
+- name: Check the backups
+  hosts: "{{ hostvars.localhost.generated_plan.backup_hosts[:1] }}"
+  gather_facts: false
+  tasks:
+    - name: Wait for a base backup and new WAL in each repository
+      moeserve_backups:
+        program: "{{ plan.program }}"
+        timeout_seconds: "{{ backup_timeout_seconds }}"

@@ -4,7 +4,8 @@ import pytest
 
 import harness.deployment
 import harness.namespaces
-from harness.backups import HOST_ROLES, LEDGER_UNIT, NO_ADMISSION_FLAGS, BackedUpLedger
+from harness.backups import (HOST_ROLES, LEDGER_UNIT, NO_ADMISSION_FLAGS, BackedUpLedger,
+                             wait_for_segment)
 from harness.deployment import SMALL_NODE_FLAGS, run_deployment, run_generator
 from harness.namespaces import PROGRAM, can_create_hosts
 from harness.program import BINARY, PREVIOUS_BINARY
@@ -19,9 +20,9 @@ def test_a_backup_of_the_previous_release_is_restored_after_the_upgrade(
     temporary_directory.chmod(0o777)
     monkeypatch.setattr(harness.namespaces, "BINARY", PREVIOUS_BINARY)
     monkeypatch.setattr(harness.deployment, "REPOSITORY_ROOT", PREVIOUS_BINARY.parent / "source")
-    backup_table = f'backup = {{repo1-path = "{temporary_directory}", start-fast = "y"}}\n'
+    backup_table = f'backup = {{repo1-path = "{temporary_directory}", repo1-cipher-type = "none"}}'
     with run_deployment(HOST_ROLES,
-                        SMALL_NODE_FLAGS + NO_ADMISSION_FLAGS + backup_table) as deployment:
+                        f"{SMALL_NODE_FLAGS}{NO_ADMISSION_FLAGS}{backup_table}\n") as deployment:
         monkeypatch.undo()
         ledger = BackedUpLedger(deployment, [temporary_directory])
         primary = ledger.wait_for_primary()
@@ -32,12 +33,11 @@ def test_a_backup_of_the_previous_release_is_restored_after_the_upgrade(
         ledger.set_weight(2)
 
         inventory = (deployment.directory / "inventory.toml").read_text()
-        assert "repo1-cipher-type must be" in run_generator(inventory, deployment.directory).stderr
-        run_generator(inventory.replace("start-fast", 'repo1-cipher-type = "none", start-fast'),
-                      deployment.directory).check_returncode()
+        run_generator(inventory, deployment.directory).check_returncode()
         for host in deployment.hosts.values():
             host.run("mount", "--bind", BINARY, PROGRAM)
             host.install(deployment.directory / f"output/hosts/{host.name}.tar")
+        wait_for_segment(temporary_directory, ledger.write_wal_segments(1))
         for host in [ledger.worker, *sorted(ledger.hosts, key=lambda host: host is primary)]:
             for unit in host.list_units():
                 host.stop_unit(unit)

@@ -6,6 +6,7 @@ import sys
 import pytest
 
 from harness.background_load import make_verified_load
+from harness.backups import AS_POSTGRES, STATE_DIRECTORY, wait_for_segment
 from harness.deployment import install_certificate
 from harness.namespaces import MODEL_DIRECTORY, can_create_hosts
 from harness.playbook import INVENTORY_HEADER, build_package, create_hosts
@@ -19,14 +20,13 @@ pytestmark = [
 
 ADDRESSES = {"control-1": "10.9.0.1", "control-2": "10.9.0.2", "control-3": "10.9.0.3",
              "worker-1": "10.9.0.11", "worker-2": "10.9.0.12"}
-# On a busy machine, a switchover can outlast the default ledger-timeout.
 INVENTORY = INVENTORY_HEADER + f"""
-flags.gateway.ledger-timeout = 60
+backup = {{repo1-path = "REPOSITORY", repo1-cipher-type = "none"}}
 model-dir = "{MODEL_DIRECTORY}"
 [hosts]
 control-1 = {{address = "10.9.0.1", roles = ["ledger", "controller"]}}
 control-2 = {{address = "10.9.0.2", roles = ["ledger", "controller"]}}
-control-3 = {{address = "10.9.0.3", roles = ["ledger"]}}
+control-3 = {{address = "10.9.0.3", roles = ["ledger", "controller"]}}
 worker-1 = {{address = "10.9.0.11", roles = ["gateway", "orchestrator", "expert-host"]}}
 worker-2 = {{address = "10.9.0.12", roles = ["gateway", "orchestrator", "expert-host"]}}
 """
@@ -35,7 +35,7 @@ worker-2 = {{address = "10.9.0.12", roles = ["gateway", "orchestrator", "expert-
 def install_previous_release(deployment):
     """Follows that release's manual."""
     deploy_directory = PREVIOUS_BINARY.parent / "source/deploy"
-    package_file = build_package(deployment.directory, "0.7.0", PREVIOUS_BINARY)
+    package_file = build_package(deployment.directory, "0.8.0", PREVIOUS_BINARY)
     subprocess.run([sys.executable, "-B", deploy_directory / "generator", deployment.inventory_file,
                     "--output-dir", deployment.directory / "output"], check=True)
     for name, host in deployment.hosts.items():
@@ -59,10 +59,19 @@ def list_hosts_with_version(deployment, version):
         "dpkg-query", "--show", "--showformat=${Version}", "moeserve").stdout]
 
 
+def assert_wal_is_archived(primary, repository):
+    wait_for_segment(repository, primary.run(
+        *AS_POSTGRES, "psql", "-qAtX", f"--host={STATE_DIRECTORY}",
+        "--command=SELECT pg_walfile_name(pg_switch_wal())").stdout.strip())
+
+
 def test_upgrade_survives_a_broken_package_and_an_interruption_without_a_failed_request():
     package_file = find_package("*.deb")
     with create_hosts(ADDRESSES) as deployment:
-        deployment.inventory_file.write_text(INVENTORY)
+        repository = deployment.directory / "repository"
+        repository.mkdir()
+        repository.chmod(0o777)
+        deployment.inventory_file.write_text(INVENTORY.replace("REPOSITORY", str(repository)))
         deployment.gateway_counts = {"worker-1": 1, "worker-2": 1}
         install_previous_release(deployment)
         primary = wait_for_replication(deployment)[0]
@@ -79,6 +88,8 @@ def test_upgrade_survives_a_broken_package_and_an_interruption_without_a_failed_
                 wait_until(lambda: ("worker-1", "orchestrator") in deployment.list_stopped_units()
                            or process.poll() is not None, "the first orchestrator's drain")
                 assert process.poll() is None
+            # The primary's host has the new files by now, and still runs the previous member.
+            assert_wal_is_archived(primary, repository)
             stopped_units = deployment.run_playbook(package_file)
             load.wait_for_progress()
 
@@ -86,8 +97,9 @@ def test_upgrade_survives_a_broken_package_and_an_interruption_without_a_failed_
         # The interruption may have preceded the record of that restart.
         assert [unit for unit in stopped_units if unit != ("worker-1", "orchestrator")] == [
             ("worker-2", "orchestrator"), ("worker-1", "gateway-0"), ("worker-2", "gateway-0"),
-            *((name, unit) for name in [*standbys, primary.name] for unit in ("etcd", "ledger"))]
+            *((name, unit) for name in [*standbys, primary.name]
+              for unit in ("etcd", "ledger", "backup"))]
         assert_billed_once(client, load.streams)
         status = deployment.make_admin_client().get_json("/admin/status")
         assert [f"moeserve {node['release']}\n" for node in status["nodes"] + status["controllers"]
-                ] == 8 * [run_moeserve("--version").stdout]
+                ] == 9 * [run_moeserve("--version").stdout]

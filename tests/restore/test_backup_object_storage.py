@@ -18,6 +18,8 @@ POSTGRES_DIRECTORY = "/usr/lib/postgresql/15/bin"
 AS_POSTGRES = ["runuser", "-u", "postgres", "--"]
 BACKUP_DIRECTORY = "backup/moeserve/20270101-000000F"
 SEGMENT = f"archive/moeserve/15-1/{1:08}{0:08}/{1:08}{9:016}-{'a' * 40}.zst"
+MANIFEST = f"{BACKUP_DIRECTORY}/backup.manifest"
+INFO_FILE = "archive/moeserve/archive.info"
 REMAINING_OBJECTS = {f"{BACKUP_DIRECTORY}/pg_data/base/1/112.zst": bytes(range(256)),
                      f"{BACKUP_DIRECTORY}/pg_data/empty": b"",
                      f"{BACKUP_DIRECTORY}/backup.manifest.copy": b"manifest", SEGMENT: b"WAL"}
@@ -82,23 +84,51 @@ def take_full_backup(config):
     assert result.returncode == 0 or "pgbackrest exited with" in result.stderr, result.stderr
 
 
-def test_an_emptied_bucket_gets_a_backup_and_wal(bucket, config, postgres):
+@pytest.mark.parametrize("manifests", [{}, {MANIFEST: b"manifest"}], ids=["partial", "complete"])
+def test_a_bucket_without_info_files_gets_a_backup_and_wal(bucket, config, postgres, manifests):
+    bucket.objects |= manifests
+
     take_full_backup(config)
 
     [repository] = fetch_repositories()
     assert len(repository.backups) == 1 and repository.last_segment
     assert MOVED_OBJECTS.items() <= bucket.objects.items()
+    assert all(bucket.objects[f"incomplete-{key}"] == manifests[key] for key in manifests)
 
 
-@pytest.mark.parametrize("key", [
-    f"{BACKUP_DIRECTORY}/backup.manifest", "backup/moeserve/20260101-000000F/backup.manifest",
-    "archive/moeserve/archive.info", "archive/moeserve/archive.info.copy"])
-def test_a_bucket_with_a_complete_backup_or_an_info_file_is_unchanged(bucket, config, key):
+@pytest.mark.parametrize("key", [INFO_FILE, f"{INFO_FILE}.copy"])
+def test_a_bucket_with_an_info_file_is_unchanged(bucket, config, key):
     bucket.objects[key] = b"content"
 
     take_full_backup(config)
 
     assert bucket.objects == {**REMAINING_OBJECTS, key: b"content"}
+
+
+def test_no_object_is_removed_if_an_info_file_returns_during_the_move(bucket, config):
+    def restore_info_file(method, _):
+        if method == "PUT":
+            bucket.objects[INFO_FILE] = b"content"
+        return True
+    bucket.is_allowed = restore_info_file
+
+    take_full_backup(config)
+
+    assert REMAINING_OBJECTS.items() <= bucket.objects.items()
+
+
+@pytest.mark.parametrize("refused_method", ["PUT", "DELETE"])
+@pytest.mark.parametrize("refused_key", [SEGMENT, MANIFEST], ids=["segment", "manifest"])
+def test_a_failed_move_splits_no_complete_backup(bucket, config, refused_method, refused_key):
+    bucket.objects[MANIFEST] = b"manifest"
+    objects = dict(bucket.objects)
+    bucket.is_allowed = lambda method, key: not (method == refused_method
+                                                 and key.endswith(refused_key))
+
+    take_full_backup(config)
+
+    prefix = "" if MANIFEST in bucket.objects else "incomplete-"
+    assert {key: bucket.objects.get(prefix + key) for key in objects} == objects
 
 
 def test_recent_objects_are_not_moved(bucket, config):

@@ -1,10 +1,10 @@
-"""A repository that hangs costs bounded disk space, and a base backup follows the gap."""
+"""A repository that hangs costs bounded disk space, and base backups need no standby."""
 
 import os
 
 import pytest
 
-from harness.backups import DATA_DIRECTORY, run_backed_up_ledger
+from harness.backups import DATA_DIRECTORY, LEDGER_UNIT, run_backed_up_ledger
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 
@@ -40,5 +40,27 @@ def test_hung_repository_causes_a_reported_gap_and_a_base_backup():
 
         wait_until(lambda: ledger.fetch_metric("archive_gap") == 1, "the gap's metric")
         ledger.wait_for_backups(2)
+        ledger.restore()
+        assert ledger.fetch_bills() == bills
+
+
+def test_a_primary_without_a_standby_takes_the_base_backup():
+    with run_backed_up_ledger() as ledger:
+        bills = ledger.complete_requests(2)
+        primary = ledger.wait_for_primary()
+        standbys = [host for host in ledger.hosts if host is not primary]
+        for host in standbys:
+            host.stop_unit("moeserve-backup.service")
+            host.stop_unit(LEDGER_UNIT)
+        [repository] = ledger.repositories
+        for name in ("archive", "backup"):
+            (repository / name).rename(repository / f"lost-{name}")
+
+        ledger.wait_for_backups(1)
+
+        for host in standbys:
+            host.start_unit(LEDGER_UNIT)
+            host.start_unit("moeserve-backup.service")
+        ledger.wait_for_primary()
         ledger.restore()
         assert ledger.fetch_bills() == bills

@@ -13,6 +13,9 @@ INVALID_VALUE_STATUS = 32  # Of pgBackRest.
 PATH = 'repo1-path = "/backup"\n'
 PLAIN = PATH + 'repo1-cipher-type = "none"\n'
 ENCRYPTED = PATH + 'repo1-cipher-type = "aes-256-cbc"\n'
+S3 = PLAIN + "".join(f'repo2-{name} = "{value}"\n' for name, value in {
+    "type": "s3", "path": "/", "cipher-type": "none", "s3-endpoint": "127.0.0.1", "s3-region": "a",
+    "s3-key": "hidden", "s3-key-secret": "hidden"}.items())
 
 
 @pytest.mark.parametrize("options, expected_error", [
@@ -30,6 +33,8 @@ ENCRYPTED = PATH + 'repo1-cipher-type = "aes-256-cbc"\n'
     (PLAIN + 'repo5-path = "/fifth"', "unknown option backup.repo5-path"),
     (PLAIN + 'repo1-type = "s3"', "backup.repo1-s3-bucket must be set"),
     (PLAIN + 'repo1-s3-bucket = "a"', 'backup.repo1-type must be "s3" with backup.repo1-s3-bucket'),
+    (PLAIN + 'repo2-host = "127.0.0.1"', "backup.repo2-host must be omitted"),
+    (S3 + 'repo2-s3-bucket = "a"\nrepo2-s3-key-type = "web-id"', "repo2-s3-key-type must be"),
     (PLAIN + "start-fast = true", 'backup.start-fast must be "y" or "n"'),
     ('repo1-type = "s3"', "backup.repo1-path must be set")])
 def test_invalid_options_get_an_error_that_names_the_key(tmp_path, options, expected_error):
@@ -37,6 +42,16 @@ def test_invalid_options_get_an_error_that_names_the_key(tmp_path, options, expe
 
     assert result.returncode == 1 and expected_error in result.stderr
     assert "hidden" not in result.stderr and not (tmp_path / "output").exists()
+
+
+def test_a_combination_that_pgbackrest_refuses_is_refused(tmp_path):
+    inventory = f'{INVENTORY}{S3}repo2-s3-bucket = "acme.backups"\n'
+
+    result = run_generator(inventory, tmp_path)
+
+    assert result.returncode == 1 and "'repo2-s3-bucket'" in result.stderr
+    assert "hidden" not in result.stderr and not (tmp_path / "output/hosts").exists()
+    assert run_generator(inventory + 'repo2-storage-verify-tls = "n"', tmp_path).returncode == 0
 
 
 @pytest.mark.parametrize("name, values", [

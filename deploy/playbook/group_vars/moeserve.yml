@@ -1,7 +1,8 @@
-# docs/deployment.md describes these four and batch_size. Override them with -e.
+# docs/deployment.md describes these five and batch_size. Override them with -e.
 healthy_seconds: 5
 cluster_timeout_seconds: 300
 unit_timeout_seconds: 300
+backup_timeout_seconds: 900
 max_error_fraction: 0.01
 
 ansible_become: true

@@ -94,15 +94,10 @@ absl::StatusOr<std::vector<DueBackup>> CheckRepositories(
   return due_backups;
 }
 
-bool IsFirstStandby(const std::string& name, const Reports& reports) {
-  const auto first =
-      std::ranges::find(reports, State::kStandby, &Report::state);
-  return first != reports.end() && first->name == name;
-}
-
-void TakeDueBackup(const MemberConfig& config, const DueBackup& backup) {
+void TakeDueBackup(const MemberConfig& config, const DueBackup& backup,
+                   BackupSource source) {
   const absl::Status status =
-      TakeBackup(config, backup.repository, backup.type);
+      TakeBackup(config, backup.repository, backup.type, source);
   if (status.ok()) {
     spdlog::info("finished a backup of type {} in repo{}", backup.type,
                  backup.repository.key);
@@ -133,7 +128,7 @@ absl::Status RunBackupCommand(const MemberConfig& config, int repository_key,
 
 absl::Status TakeBackup(const MemberConfig& config,
                         const Repository& repository,
-                        const std::string& backup_type) {
+                        const std::string& backup_type, BackupSource source) {
   ASSIGN_OR_RETURN(const BackupOptions options, ReadBackupOptions(config));
   if (repository.system_id == 0) {
     const absl::Status status = CatchExceptions(
@@ -147,10 +142,12 @@ absl::Status TakeBackup(const MemberConfig& config,
       config, repository.key,
       BuildInvocation(SelectRepositoryOptions(options, repository.key),
                       {"stanza-create"})));
-  return RunBackupCommand(
-      config, repository.key,
-      {BuildBackupCommand(
-          config, ListBackupArguments(repository, backup_type, options))});
+  CommandLine arguments = ListBackupArguments(repository, backup_type, options);
+  if (source == BackupSource::kPrimary) {
+    arguments.emplace_back("--no-backup-standby");
+  }
+  return RunBackupCommand(config, repository.key,
+                          {BuildBackupCommand(config, arguments)});
 }
 
 absl::Status RunBackups(const MemberConfig& config) {
@@ -171,15 +168,15 @@ absl::Status RunBackups(const MemberConfig& config) {
   const Observer observer(config, kBackupPollInterval);
   GapFinder gap_finder;
   TimePoint check_time;
-  bool was_first_standby = false;
+  BackupSourceSelector selector;
+  BackupSource previous_source = BackupSource::kNone;
   while (!server->PollExitCode()) {
     SleepFor(kBackupPollInterval);
     const Observations observations = observer.GetObservations();
     const std::optional<Observation> primary = observations.FindPrimary();
-    const bool is_first_standby =
-        IsFirstStandby(config.name, observations.ListReports());
-    if (!primary ||
-        (GetBootTime() < check_time && is_first_standby == was_first_standby)) {
+    const BackupSource source = selector.SelectSource(
+        config.name, observations.ListReports(), GetBootTime());
+    if (!primary || (GetBootTime() < check_time && source == previous_source)) {
       continue;
     }
     const Member& member = config.GetMember(primary->report.name);
@@ -188,12 +185,12 @@ absl::Status RunBackups(const MemberConfig& config) {
     if (!due_backups.ok()) {
       spdlog::error("the check of the backups failed: {}",
                     std::string(due_backups.status().message()));
-    } else if (is_first_standby) {
+    } else if (source != BackupSource::kNone) {
       for (const DueBackup& backup : *due_backups)
-        TakeDueBackup(config, backup);
+        TakeDueBackup(config, backup, source);
     }
     check_time = GetBootTime() + kBackupCheckInterval;
-    was_first_standby = is_first_standby;
+    previous_source = source;
   }
   return absl::UnavailableError(absl::StrCat(
       "pgbackrest server exited with status ", server->WaitForExit()));

@@ -20,10 +20,11 @@ absl::Status RunBackupCommand(const MemberConfig& config, int repository_key,
 // Initializes `repository` if necessary.
 absl::Status TakeBackup(const MemberConfig& config,
                         const Repository& repository,
-                        const std::string& backup_type);
+                        const std::string& backup_type,
+                        BackupSource source = BackupSource::kStandby);
 
-// Serves the other members' pgBackRest, and takes backups while this is the
-// first standby. Returns only after an error.
+// Serves the other members' pgBackRest, and takes backups while
+// BackupSourceSelector selects this member. Returns only after an error.
 absl::Status RunBackups(const MemberConfig& config);
 
 }  // namespace moeserve::ledger_member

@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <future>
+#include <span>
 
 #include "base/json/json_fields.h"
 #include "ledger_member/backup/repository.h"
@@ -20,6 +21,8 @@ constexpr int64_t kMinStanzaAgeSeconds = 30;
 constexpr int kMoveThreadCount = 4;
 
 struct StoredObject {
+  bool operator==(const StoredObject&) const = default;
+
   std::string name;
   size_t size = 0;
 };
@@ -51,25 +54,45 @@ void RenameStanzaDirectories(const fs::path& repository_path) {
   }
 }
 
-// Removes `object` only after all its bytes are stored under the new name.
-absl::Status MoveObject(const MemberConfig& config, int key,
+absl::StatusOr<std::string> RunRepositoryCommand(const MemberConfig& config,
+                                                 int key, CommandLine arguments,
+                                                 std::string input = "") {
+  arguments.insert(arguments.begin(), absl::StrCat("--repo=", key));
+  return ReadProgramOutput({.command = BuildBackupCommand(config, arguments),
+                            .input = std::move(input)});
+}
+
+absl::Status CopyObject(const MemberConfig& config, int key,
                         const StoredObject& object) {
-  const auto run = [&](CommandLine arguments, std::string input) {
-    arguments.insert(arguments.begin(), absl::StrCat("--repo=", key));
-    return ReadProgramOutput({.command = BuildBackupCommand(config, arguments),
-                              .input = std::move(input)});
-  };
-  ASSIGN_OR_RETURN(std::string content,
-                   run({"repo-get", "--raw", object.name}, ""));
+  ASSIGN_OR_RETURN(
+      std::string content,
+      RunRepositoryCommand(config, key, {"repo-get", "--raw", object.name}));
   if (content.size() != object.size) {
     return absl::DataLossError(
         absl::StrCat("repo-get returned ", content.size(), " bytes of ",
                      object.name, "; expected ", object.size));
   }
-  RETURN_IF_ERROR(run({"repo-put", "--raw", "incomplete-" + object.name},
-                      std::move(content))
-                      .status());
-  return run({"repo-rm", object.name}, "").status();
+  return RunRepositoryCommand(
+             config, key, {"repo-put", "--raw", "incomplete-" + object.name},
+             std::move(content))
+      .status();
+}
+
+absl::Status RunForEachObject(
+    std::span<const StoredObject> objects,
+    const std::function<absl::Status(const StoredObject&)>& action) {
+  std::atomic<size_t> next_index = 0;
+  std::array<std::future<absl::Status>, kMoveThreadCount> results;
+  for (std::future<absl::Status>& result : results) {
+    result = std::async(std::launch::async, [&]() -> absl::Status {
+      for (size_t index; (index = next_index++) < objects.size();) {
+        RETURN_IF_ERROR(action(objects[index]));
+      }
+      return absl::OkStatus();
+    });
+  }
+  for (auto& result : results) RETURN_IF_ERROR(result.get());
+  return absl::OkStatus();
 }
 
 // Returns none if the stanza is initialized or has changed recently.
@@ -97,30 +120,29 @@ absl::StatusOr<std::vector<StoredObject>> ListStaleObjects(
   return objects;
 }
 
-// Object storage has no rename. A move by copying is not atomic, so it must not
-// split a complete backup. The destinations are fixed, so a later call
-// continues an interrupted one.
+// Object storage has no rename. All objects are copied before any is removed,
+// so a backup is always whole under one of its names. The destinations are
+// fixed, so a later call continues an interrupted one.
 absl::Status MoveObjects(const MemberConfig& config, int key) {
-  ASSIGN_OR_RETURN(const auto objects, ListStaleObjects(config, key));
+  ASSIGN_OR_RETURN(auto objects, ListStaleObjects(config, key));
   if (objects.empty()) return absl::OkStatus();
-  for (const StoredObject& object : objects) {
-    if (!object.name.ends_with("/backup.manifest")) continue;
-    return absl::FailedPreconditionError(absl::StrCat(
-        "it has no info file, but ", object.name,
-        " belongs to a complete backup; restore the info files, or move ",
-        kStanzaDirectories[0], " and ", kStanzaDirectories[1]));
-  }
-  std::atomic<size_t> next_index = 0;
-  std::array<std::future<absl::Status>, kMoveThreadCount> results;
-  for (std::future<absl::Status>& result : results) {
-    result = std::async(std::launch::async, [&]() -> absl::Status {
-      for (size_t index; (index = next_index++) < objects.size();) {
-        RETURN_IF_ERROR(MoveObject(config, key, objects[index]));
-      }
-      return absl::OkStatus();
-    });
-  }
-  for (auto& result : results) RETURN_IF_ERROR(result.get());
+  RETURN_IF_ERROR(
+      RunForEachObject(objects, std::bind_front(CopyObject, config, key)));
+  // An operator may have restored the info files meanwhile.
+  ASSIGN_OR_RETURN(const auto current_objects, ListStaleObjects(config, key));
+  if (current_objects != objects) return absl::OkStatus();
+  const auto remove_object = [&](const StoredObject& object) {
+    return RunRepositoryCommand(config, key, {"repo-rm", object.name}).status();
+  };
+  // A manifest marks its backup as complete, so it is removed first.
+  const auto first_other = std::partition(
+      objects.begin(), objects.end(), [](const StoredObject& object) {
+        return object.name.ends_with("/backup.manifest");
+      });
+  RETURN_IF_ERROR(
+      RunForEachObject({objects.begin(), first_other}, remove_object));
+  RETURN_IF_ERROR(
+      RunForEachObject({first_other, objects.end()}, remove_object));
   spdlog::warn(
       "moved {} unusable objects of repo{} to the prefix incomplete-; you can "
       "delete them",
@@ -137,9 +159,7 @@ absl::Status MoveIncompleteStanza(const MemberConfig& config, int key,
   if (!type.empty() && type != "posix" && type != "cifs") {
     return MoveObjects(config, key);
   }
-  if (!options.contains(prefix + "-host")) {
-    RenameStanzaDirectories(options.at(prefix + "-path"));
-  }
+  RenameStanzaDirectories(options.at(prefix + "-path"));
   return absl::OkStatus();
 }
 

@@ -53,6 +53,26 @@ std::string SelectBackupType(const Repository& repository,
   return daily_type;
 }
 
+BackupSource BackupSourceSelector::SelectSource(const std::string& name,
+                                                const Reports& reports,
+                                                TimePoint now) {
+  const auto standby =
+      std::ranges::find(reports, State::kStandby, &Report::state);
+  const auto primary =
+      std::ranges::find(reports, State::kPrimary, &Report::state);
+  if (standby != reports.end() || primary == reports.end() ||
+      primary->name != name) {
+    lone_primary_start_time_.reset();
+    return standby != reports.end() && standby->name == name
+               ? BackupSource::kStandby
+               : BackupSource::kNone;
+  }
+  lone_primary_start_time_ = lone_primary_start_time_.value_or(now);
+  return now - *lone_primary_start_time_ >= kMaxTimeWithoutStandby
+             ? BackupSource::kPrimary
+             : BackupSource::kNone;
+}
+
 std::vector<std::string> ListBackupArguments(const Repository& repository,
                                              const std::string& backup_type,
                                              const BackupOptions& options) {

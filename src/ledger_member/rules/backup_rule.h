@@ -4,17 +4,21 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/clock.h"
+#include "ledger_member/rules/election_rule.h"
 #include "ledger_member/rules/wal_history.h"
 
 namespace moeserve::ledger_member {
 
-// Decides which base backup is due, and whether it expires older ones.
+// Decides which base backup is due, who takes it, and whether it expires older
+// ones.
 
 inline constexpr int64_t kDaySeconds = 86400;
 // The key that tells the schedule's backups from manual ones.
@@ -52,6 +56,23 @@ struct Repository {
 std::string SelectBackupType(const Repository& repository,
                              const History& history, bool has_gap,
                              int64_t unix_time);
+
+enum class BackupSource : uint8_t { kNone, kStandby, kPrimary };
+
+// Selects the member that takes the backups: the first standby, or the primary
+// once it has had no standby for kMaxTimeWithoutStandby.
+class BackupSourceSelector {
+ public:
+  // Longer than the creation of a ledger, a failover or a member's restart.
+  static constexpr std::chrono::seconds kMaxTimeWithoutStandby{30};
+
+  // Returns kNone unless it is the member `name`.
+  BackupSource SelectSource(const std::string& name, const Reports& reports,
+                            TimePoint now);
+
+ private:
+  std::optional<TimePoint> lone_primary_start_time_;
+};
 
 // The default retention is no part of `options`, where manual backups would
 // apply it too.

@@ -22,6 +22,32 @@ Backup MakeBackup(const std::string& type, double age_days,
           segment_number * kWalSegmentBytes};
 }
 
+TEST(BackupSourceSelectorTest, SelectsTheFirstStandby) {
+  const Reports reports = {
+      {"a", State::kPrimary}, {"b", State::kStandby}, {"c", State::kStandby}};
+  for (const auto& [name, expected] : {std::pair{"a", BackupSource::kNone},
+                                       {"b", BackupSource::kStandby},
+                                       {"c", BackupSource::kNone}}) {
+    EXPECT_EQ(BackupSourceSelector().SelectSource(name, reports, {}), expected);
+  }
+}
+
+TEST(BackupSourceSelectorTest, SelectsAPrimaryThatStaysWithoutAStandby) {
+  constexpr auto kDelay = BackupSourceSelector::kMaxTimeWithoutStandby;
+  const Reports lone = {{"a", State::kPrimary}, {"b", State::kEmpty}};
+  const Reports replicated = {{"a", State::kPrimary}, {"b", State::kStandby}};
+  BackupSourceSelector selector;
+  const auto select_source = [&](const Reports& reports, int delay_count) {
+    return selector.SelectSource("a", reports,
+                                 TimePoint() + delay_count * kDelay);
+  };
+
+  EXPECT_EQ(select_source(lone, 0), BackupSource::kNone);
+  EXPECT_EQ(select_source(lone, 1), BackupSource::kPrimary);
+  EXPECT_EQ(select_source(replicated, 2), BackupSource::kNone);
+  EXPECT_EQ(select_source(lone, 3), BackupSource::kNone);
+}
+
 TEST(HistoryTest, SegmentWithSwitchPointBelongsToLaterTimeline) {
   for (const auto& [number, segment] :
        {std::pair{4, "000000010000000000000004"},

@@ -1,0 +1,11 @@
+# No base backup was taken without a standby
+
+**Found by** a review of the manual, by a model.
+
+**Symptom.** While both standbys were away, a due backup was not taken, so the only copy of the ledger could have no usable backup.
+
+**Cause.** Only the first standby ran the schedule, with `backup-standby`.
+
+**Fix.** `BackupSourceSelector` gives the schedule to a primary that has had no standby for 30 s. It copies its own files. No commit is confirmed in that state, so the copy slows none.
+
+**Tests.** `BackupSourceSelectorTest`, `test_a_primary_without_a_standby_takes_the_base_backup`.
