@@ -45,9 +45,9 @@ TEST_F(SchemaTest, MigrationThatWaitsForADumpBlocksNoRequest) {
   EXPECT_OK(migration.get());
 }
 
-// 0.6.0 knows 14 migrations and 0.7.0 knows 17. Each refuses a higher version.
+// 0.7.0 knows 17 migrations and 0.8.0 knows 27. Each refuses a higher version.
 TEST_F(SchemaTest, AdmitsNoProgramBeforeThePreviousRelease) {
-  EXPECT_EQ(QueryInteger("SELECT max(version) FROM migrations"), 17);
+  EXPECT_EQ(QueryInteger("SELECT max(version) FROM migrations"), 27);
 }
 
 TEST_F(SchemaTest, RefusesANewerSchema) {
