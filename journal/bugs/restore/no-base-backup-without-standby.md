@@ -8,4 +8,6 @@
 
 **Fix.** `BackupSourceSelector` gives the schedule to a primary that has had no standby for 30 s. It copies its own files. No commit is confirmed in that state, so the copy slows none.
 
+**Failed attempt.** With only `--no-backup-standby`, each pgBackRest command tried each stopped member's server for a minute. The primary now omits their options.
+
 **Tests.** `BackupSourceSelectorTest`, `test_a_primary_without_a_standby_takes_the_base_backup`.

@@ -129,7 +129,7 @@ absl::Status RunBackupCommand(const MemberConfig& config, int repository_key,
 absl::Status TakeBackup(const MemberConfig& config,
                         const Repository& repository,
                         const std::string& backup_type, BackupSource source) {
-  ASSIGN_OR_RETURN(const BackupOptions options, ReadBackupOptions(config));
+  ASSIGN_OR_RETURN(BackupOptions options, ReadBackupOptions(config));
   if (repository.system_id == 0) {
     const absl::Status status = CatchExceptions(
         [&] { return MoveIncompleteStanza(config, repository.key, options); });
@@ -138,16 +138,22 @@ absl::Status TakeBackup(const MemberConfig& config,
                     std::string(status.message()));
     }
   }
+  if (source == BackupSource::kPrimary) {
+    // pgBackRest would wait a minute for each host that is down.
+    std::erase_if(options, [](const auto& option) {
+      return option.first.starts_with("pg") &&
+             !option.first.starts_with("pg1-");
+    });
+    options["backup-standby"] = "n";
+  }
   RETURN_IF_ERROR(RunBackupCommand(
       config, repository.key,
       BuildInvocation(SelectRepositoryOptions(options, repository.key),
                       {"stanza-create"})));
-  CommandLine arguments = ListBackupArguments(repository, backup_type, options);
-  if (source == BackupSource::kPrimary) {
-    arguments.emplace_back("--no-backup-standby");
-  }
-  return RunBackupCommand(config, repository.key,
-                          {BuildBackupCommand(config, arguments)});
+  return RunBackupCommand(
+      config, repository.key,
+      BuildInvocation(options,
+                      ListBackupArguments(repository, backup_type, options)));
 }
 
 absl::Status RunBackups(const MemberConfig& config) {
