@@ -97,6 +97,20 @@ def test_releases_all_memory_at_default_idle_timeout(start_single_host, model_di
     assert read_memory_bytes(pid) + count_page_cache_bytes(model_directory) < MAX_IDLE_BYTES
 
 
+def test_default_cluster_is_idle_and_releases_all_memory(start_single_host, model_directory):
+    cluster, pid = start_single_host()
+    for seed in range(2):
+        run_request(cluster, make_body(seed))
+    end_time = time.monotonic()
+    start_cpu_seconds = read_cpu_seconds(pid)
+
+    time.sleep(59)
+    assert read_cpu_seconds(pid) - start_cpu_seconds < 0.01 * (time.monotonic() - end_time), (
+        format_thread_times(pid))
+    time.sleep(max(0, end_time + 61 - time.monotonic()))
+    assert read_memory_bytes(pid) + count_page_cache_bytes(model_directory) < MAX_IDLE_BYTES
+
+
 def test_twenty_wake_cycles_leak_nothing(start_single_host):
     cluster, pid = start_single_host("--idle-timeout=0.3")
     bodies = [make_body(seed, prompt_length=30) for seed in range(20)]

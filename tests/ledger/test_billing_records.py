@@ -9,6 +9,7 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import count_expert_calls
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import NO_ADMISSION_LIMITS, wait_for_health, wait_for_status
 from harness.program import run_moeserve, wait_until
 from harness.replication import open_session
@@ -217,3 +218,17 @@ def test_harmful_durations_are_refused(cluster, flag, expected_text):
     arguments = [item for item in command[1:] if not item.startswith("--drain-timeout")]
     result = run_moeserve(*arguments, flag, check=False)
     assert result.returncode != 0 and expected_text in result.stderr
+
+
+@mark_known_issue("maintenance updates `state`, up to 4 s after the ledger has refused a request")
+def test_state_is_cap_reached_as_soon_as_a_request_is_refused(cluster):
+    admin = cluster.make_admin_client()
+    states = []
+    for index in range(5):  # Maintenance can run between a refusal and the next call.
+        client = cluster.create_tenant(f"spent-{index}", monthly_expert_calls=1)
+        client.open_stream(BODY).read_to_end()
+        wait_for_status(client, BODY, 429)
+        states.append(admin.get_json(f"/admin/tenants/spent-{index}")["state"])
+
+    with check_known_issue():
+        assert set(states) == {"cap_reached"}

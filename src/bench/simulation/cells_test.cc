@@ -2,33 +2,15 @@
 
 #include <algorithm>
 
-#include "absl/functional/function_ref.h"
 #include "bench/simulation/scenario_testing.h"
 #include "bench/simulation/shared_vms.h"
 #include "gmock/gmock.h"
-#include "gtest/gtest-spi.h"
 
 namespace moeserve::simulation {
 namespace {
 
 // Requests/s of each worker, near the highest rate at which 99% are good.
 constexpr double kPeakRatePerWorker = 5;
-
-// A strict expected failure, for a known issue: `check` must miss
-// a target for one of three seeds, and break no invariant.
-void ExpectKnownIssue(absl::FunctionRef<void(int seed)> check) {
-  testing::TestPartResultArray failures;
-  for (int seed = 1; seed <= 3 && failures.size() == 0; ++seed) {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    check(seed);
-  }
-  EXPECT_GT(failures.size(), 0) << "the known issue is fixed";
-  for (int index = 0; index < failures.size(); ++index) {
-    const std::string message = failures.GetTestPartResult(index).message();
-    std::cout << "expected failure: " << message << "\n";
-    EXPECT_THAT(message, testing::Not(testing::HasSubstr("run.violations")));
-  }
-}
 
 class CellsTest : public LongSimulationTest {
  protected:
@@ -119,7 +101,7 @@ TEST_F(CellsTest, StepThatSaturatesTheTunnelsIsRefusedUntilStreamsAreGood) {
   const bench::RequestTotals totals = SumWorkload(RunScenario(scenario));
 
   EXPECT_GE(totals.GetGoodFraction(), 0.3);
-  EXPECT_GE(totals.GetAdmittedGoodFraction(), 0.8);
+  EXPECT_GE(totals.GetAdmittedGoodFraction(), bench::kMinGoodFraction);
 }
 
 TEST_F(CellsTest, OneSlowWorkerInTenCostsAtMostTenPercentOfGoodput) {
@@ -187,13 +169,23 @@ TEST_F(CellsTest, LossOfTheFastestWorkerNearCapacityStallsOnlyItsStreams) {
   CheckLossOfTheFastestWorker(/*rate=*/70);
 }
 
+TEST_F(CellsTest, KnownIssueLossOfTheFastestWorkerNearCapacity) {
+  ExpectKnownIssue(
+      [](int seed) { CheckLossOfTheFastestWorker(/*rate=*/70, seed); });
+}
+
 TEST_F(CellsTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffAndReturns) {
   CheckPartitionOfTheFastestWorker(10 * kPeakRatePerWorker);
 }
 
-TEST_F(CellsTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffInAnOverload) {
-  CheckPartitionOfTheFastestWorker(/*rate=*/70);
+class CellsSeedTest : public CellsTest,
+                      public testing::WithParamInterface<int> {};
+
+TEST_P(CellsSeedTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffInAnOverload) {
+  CheckPartitionOfTheFastestWorker(/*rate=*/70, /*seed=*/GetParam());
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CellsSeedTest, testing::Values(1, 2, 3));
 
 }  // namespace
 }  // namespace moeserve::simulation

@@ -104,28 +104,41 @@ TEST_F(RoutingFaultTest, DistantOrchestratorCausesNoLongGapAndGetsNoStream) {
   }
 }
 
-// Its streams have seconds of slack on their mean gaps when the slowdown
-// starts.
-TEST_F(RoutingFaultTest, StreamsLeaveAWorseningOrchestratorBeforeALongGap) {
-  scenario_.traffic.workload.output_mean = 200;
-  scenario_.traffic.rate = 16;
-  scenario_.cluster.network.median_delay = std::chrono::microseconds(500);
-  double start_s = kFaultTimeSeconds;
+// Checks the streams that arrive until `last_arrival_s`. Those from before the
+// slowdown have seconds of slack on their mean gaps.
+void CheckWorseningOrchestrator(Scenario scenario, double start_s,
+                                double last_arrival_s) {
+  scenario.traffic.workload.output_mean = 200;
+  scenario.traffic.rate = 16;
+  scenario.cluster.network.median_delay = std::chrono::microseconds(500);
   for (const double added_round_trip_s : {0.003, 0.005, 0.004, 0.012}) {
-    scenario_.slowdowns.push_back({.worker_index = 0,
-                                   .added_round_trip_s = added_round_trip_s,
-                                   .start_s = start_s++});
+    scenario.slowdowns.push_back({.worker_index = 0,
+                                  .added_round_trip_s = added_round_trip_s,
+                                  .start_s = start_s++});
   }
 
-  const SimulationResult result = RunScenario(scenario_);
+  const SimulationResult result = RunScenario(scenario);
 
   EXPECT_GE(result.run.totals.resume_count, 10);
   for (const bench::RequestRecord& record : result.records) {
     const double arrival_s = record.request.arrival_s;
-    if (!scenario_.window.Contains(arrival_s) || arrival_s > kFaultTimeSeconds)
+    if (!scenario.window.Contains(arrival_s) || arrival_s > last_arrival_s)
       continue;
     EXPECT_LE(GetMaxGapSeconds(record), 0.5) << record.id;
   }
+}
+
+TEST_F(RoutingFaultTest, StreamsLeaveAWorseningOrchestratorBeforeALongGap) {
+  CheckWorseningOrchestrator(scenario_, kFaultTimeSeconds,
+                             /*last_arrival_s=*/kFaultTimeSeconds);
+}
+
+TEST_F(RoutingFaultTest, KnownIssueStreamsThatStartOnAWorseningOrchestrator) {
+  ExpectKnownIssue([this](int seed) {
+    scenario_.seed = seed;
+    CheckWorseningOrchestrator(scenario_, kFaultTimeSeconds,
+                               scenario_.window.end_s);
+  });
 }
 
 TEST_F(RoutingFaultTest, DistantOrchestratorGetsStreamsAfterItRecovers) {

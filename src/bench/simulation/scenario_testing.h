@@ -4,8 +4,10 @@
 #include <iostream>
 
 #include "absl/base/config.h"
+#include "absl/functional/function_ref.h"
 #include "bench/simulation/simulation_report.h"
 #include "gmock/gmock.h"
+#include "gtest/gtest-spi.h"
 
 namespace moeserve::simulation {
 
@@ -49,6 +51,22 @@ inline void ExpectOnlyShortStallsOfLostStreams(const Scenario& scenario) {
     EXPECT_LE(GetMaxGapSeconds(record), 2);
     if (record.resume_count > 0) continue;
     EXPECT_EQ(ClassifyRequest(record, 0.12), bench::Verdict::kGood);
+  }
+}
+
+// A strict expected failure, for a known issue: `check` must miss
+// a target for one of three seeds, and break no invariant.
+inline void ExpectKnownIssue(absl::FunctionRef<void(int seed)> check) {
+  testing::TestPartResultArray failures;
+  for (int seed = 1; seed <= 3 && failures.size() == 0; ++seed) {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    check(seed);
+  }
+  EXPECT_GT(failures.size(), 0) << "the known issue is fixed";
+  for (int index = 0; index < failures.size(); ++index) {
+    const std::string message = failures.GetTestPartResult(index).message();
+    std::cout << "expected failure: " << message << "\n";
+    EXPECT_THAT(message, testing::Not(testing::HasSubstr("run.violations")));
   }
 }
 

@@ -1,0 +1,13 @@
+# Checks that 0.8.0 had loosened
+
+A review by a model compared every test of 0.7.0 and 0.8.0. These checks have their earlier strength again. One that fails is a strict expected failure.
+
+| Check | Loosened to | Now |
+|---|---|---|
+| Loss of a worker near capacity | Seed 1 of 3 | `KnownIssueLossOfTheFastestWorkerNearCapacity`: seed 2 stalls for 2.03 s, against 2 s, and refuses requests |
+| A worker is cut off in an overload | Seed 1 of 3 | Passes with all three |
+| Streams leave a worsening orchestrator | Only streams from before the slowdown | `KnownIssueStreamsThatStartOnAWorseningOrchestrator`: later ones have gaps of up to 1.2 s |
+| A step that saturates the network | 80% of admitted requests are good | Passes with 99% |
+| The playbook's upgrade fails no request | `ledger-timeout = 60` | Passes with the default |
+| `state` is `cap_reached` once a request is refused | A wait of 15 s | `test_state_is_cap_reached_as_soon_as_a_request_is_refused` is an expected failure |
+| Idle CPU time and the release after 60 s | Only with `--no-early-release` | `test_default_cluster_is_idle_and_releases_all_memory` passes |
