@@ -21,7 +21,7 @@ compute the last prompt position again, which is the pass that their first token
 positions, and a body is billed at its end. A fork is never refused, but waits until another stream fits. An orchestrator of 0.7.0 treats it as a
 replay, which gives the same tokens and bill.
 
-Each choice takes a stream slot. A resume is admitted before its `n` is known, so it takes the other slots after its lookup and before its claim.
+Each choice takes a stream slot. A resume's lookup takes one, and it is then [admitted with all](../bugs/api/choices-outside-quota-admission.md) before its claim.
 
 ## Scoring
 

@@ -56,12 +56,18 @@ ChoiceGenerator::ChoiceGenerator(RequestContext& context,
   if (choices_.size() > 1 && !task_.group.generated_token_count)
     task_.group.generated_token_count = std::make_shared<size_t>();
   task_.client_token_count /= request.choice_count;
+  bool needs_scoring = !options.is_chat;  // A chat has them only once.
   for (int index = 0; index < request.choice_count; ++index) {
     Choice& choice = choices_[index];
     choice.owner = this;
     choice.is_complete = order_.IsChoiceFinished(index);
     if (choice.is_complete) continue;
     if (index > 0) choice.request = request.MakeChoice(index);
+    // The first event of each choice has the prompt's logprobs, which are not
+    // recorded. So the first choice without a known token computes them.
+    if (choice.known_tokens.empty() && std::exchange(needs_scoring, false) &&
+        index > 0)
+      choice.request->prompt_logprob_count = request.prompt_logprob_count;
     if (!(index > 0 ? *choice.request : request).needs_model()) {
       choice.tokens.push_back({.token = request.prompt.back()});
       choice.is_complete = true;

@@ -46,9 +46,10 @@ std::string HashRequest(const ParsedRequest& parsed) {
 // Each prompt of an array has its own record, and concurrent repeats may each
 // create a part of them. So all repeats must select the same seed.
 uint64_t SelectSeed(const ParsedRequest& parsed, TenantId tenant_id,
-                    const std::string& key, const std::string& body_hash) {
+                    const std::string& key, const std::string& body_hash,
+                    const RequestContext& context) {
   if (parsed.has_seed) return parsed.generations.front().sampling.seed;
-  uint64_t bits = GenerateRandomUint64();
+  uint64_t bits = context.draw_seed();
   if (!key.empty() && parsed.generations.size() > 1) {
     const std::string hash =
         ComputeSha256(fmt::format("{}\n{}\n{}", tenant_id, key, body_hash));
@@ -84,6 +85,7 @@ struct GenerationEndpoints::PendingRequest {
   std::optional<ParsedRequest> unresolved;   // That request, if it has a key.
   std::optional<ApiError> resolution_error;  // Only a repeat can succeed.
   GrammarLookup grammar_lookup;
+  AdmissionRequest admission;  // Of one stream until the body is parsed.
 };
 
 GenerationEndpoints::GenerationEndpoints(RequestContext& context,
@@ -128,10 +130,15 @@ absl::Status GenerationEndpoints::HandleGeneration(RequestKind kind,
   }
   const auto pending = std::make_shared<PendingRequest>(
       PendingRequest{std::move(call), Clock::now(), kind, ParsedRequest()});
-  const auto check_and_parse = [this, pending] {
-    if (CheckLimits(pending->call, 1)) ParseRequest(pending);
-  };
   const TenantId tenant_id = pending->call.tenant.id;
+  pending->admission.tenant_id = tenant_id;
+  pending->admission.idempotency_key =
+      pending->call.request.GetHeader("idempotency-key");
+  const auto check_and_parse = [this, pending] {
+    if (CheckLimits(pending->call, pending->admission,
+                    CheckQuota(context_, pending->admission)))
+      ParseRequest(pending);
+  };
   if (context_.quotas.MayPeersFreeSlots(tenant_id, 1, pending->arrival_time)) {
     context_.quotas.WaitForPeerSlots(tenant_id, check_and_parse);
   } else {
@@ -162,7 +169,7 @@ void GenerationEndpoints::ParseRequest(
        .on_done = [this, pending] { return HandleParsedRequest(pending); },
        .on_refusal =
            [this, pending](const HttpResponse& response) {
-             Refuse(pending->call, response);
+             Refuse(*pending, response);
            }});
 }
 
@@ -180,14 +187,13 @@ bool GenerationEndpoints::HandleParsedRequest(
         ComputeSha256(pending->answers.id_list() +
                       (pending->parsed.ok() ? HashRequest(*pending->parsed)
                                             : call.request.body));
-    if (pending->parsed.ok() &&
-        !call.request.GetHeader("idempotency-key").empty()) {
+    if (pending->parsed.ok() && !pending->admission.idempotency_key.empty()) {
       pending->unresolved = *std::move(pending->parsed);
     }
     answer_loader_.LoadAnswers(
         call.tenant, pending->answers,
         [this, pending](const std::optional<HttpResponse>& refusal) {
-          if (refusal) return Refuse(pending->call, *refusal);
+          if (refusal) return Refuse(*pending, *refusal);
           ParseRequest(pending);
         });
     return false;
@@ -198,33 +204,59 @@ bool GenerationEndpoints::HandleParsedRequest(
     pending->parsed = *std::move(pending->unresolved);
   }
   if (!pending->parsed.ok()) {
-    Refuse(call, MakeErrorResponse(ToApiError(pending->parsed.status())));
+    Refuse(*pending, MakeErrorResponse(ToApiError(pending->parsed.status())));
     return false;
   }
   const std::vector<GenerationRequest>& generations =
       pending->parsed->generations;
   const int choice_count = generations.front().choice_count;
   const int stream_count = choice_count * generations.size();
+  pending->admission.stream_count = stream_count;
   if (call.tenant.max_streams > 0 && stream_count > call.tenant.max_streams) {
-    Refuse(call,
-           MakeJsonResponse(MakeParameterError(
-               choice_count > 1 ? "n" : "prompt",
-               fmt::format("{} must be at most max_streams = {}; got {}",
-                           choice_count > 1 ? "n times the number of prompts"
-                                            : "the number of prompts",
-                           call.tenant.max_streams, stream_count))));
+    pending->resolution_error = ToApiError(MakeParameterError(
+        choice_count > 1 ? "n" : "prompt",
+        fmt::format("{} must be at most max_streams = {}; got {}",
+                    choice_count > 1 ? "n times the number of prompts"
+                                     : "the number of prompts",
+                    call.tenant.max_streams, stream_count)));
+    AdmitOversizedRequest(pending);
     return false;
   }
-  const auto admit = [this, pending, stream_count] {
-    return Admit(pending->call, stream_count, /*resume_hash=*/std::nullopt,
+  return AdmitRequest(pending) && !pending->resolution_error;
+}
+
+// The lookup is first, because a new request would wait for slots in vain.
+void GenerationEndpoints::AdmitOversizedRequest(
+    const std::shared_ptr<PendingRequest>& pending) {
+  const auto admit_repeat =
+      [this, pending](const absl::StatusOr<RequestRecord>& record) {
+        if (record.ok()) return void(AdmitRequest(pending));
+        Refuse(*pending,
+               MakeErrorResponse(absl::IsNotFound(record.status())
+                                     ? *pending->resolution_error
+                                     : ConvertLedgerError(record.status())));
+      };
+  const AdmissionRequest& request = pending->admission;
+  if (request.idempotency_key.empty())
+    return admit_repeat(absl::NotFoundError(""));
+  context_.ledger.FindRequest({.tenant_id = request.tenant_id,
+                               .idempotency_key = request.idempotency_key},
+                              admit_repeat);
+}
+
+bool GenerationEndpoints::AdmitRequest(
+    const std::shared_ptr<PendingRequest>& pending) {
+  const auto admit = [this, pending] {
+    return Admit(pending->call, pending->admission,
                  [this, pending] { StartGeneration(*pending); });
   };
-  if (!context_.quotas.MayPeersFreeSlots(call.tenant.id, stream_count,
-                                         Clock::now())) {
-    return admit() && !pending->resolution_error;
+  const AdmissionRequest& request = pending->admission;
+  if (!context_.quotas.MayPeersFreeSlots(request.tenant_id,
+                                         request.stream_count, Clock::now())) {
+    return admit();
   }
-  context_.quotas.WaitForPeerSlots(call.tenant.id, admit);
-  return !pending->resolution_error;
+  context_.quotas.WaitForPeerSlots(request.tenant_id, admit);
+  return true;
 }
 
 void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
@@ -234,14 +266,15 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   worker_.ChargeCpuTime(
       call.tenant,
       EstimateStorageTime(parsed) + pending.grammar_lookup.compilation_time);
-  const std::string key(call.request.GetHeader("idempotency-key"));
+  const std::string& key = pending.admission.idempotency_key;
   std::string body_hash;
   if (!key.empty()) {
     // A referenced answer can grow or expire before a repeat.
     body_hash = pending.answers.is_loaded() ? pending.unresolved_hash
                                             : HashRequest(parsed);
   }
-  const uint64_t seed = SelectSeed(parsed, call.tenant.id, key, body_hash);
+  const uint64_t seed =
+      SelectSeed(parsed, call.tenant.id, key, body_hash, context_);
   const int64_t created_time = GetUnixTime();
   const auto runners = AddResponder(call, prompt_count, parsed.options.stream);
   const PromptGroup group = MakePromptGroup(parsed);
@@ -285,92 +318,64 @@ absl::Status GenerationEndpoints::HandleResume(HttpCall& call) {
                            : event_id,
           -1, int64_t{kMaxChoiceCount} * context_.config.context_length));
   const auto pending = std::make_shared<HttpCall>(std::move(call));
-  const auto start_resume = [this, pending, last_position] {
-    AddResponder(*pending, 1, /*is_stream=*/true)
-        .front()
-        ->StartResume(pending->path_arguments[0],
-                      last_position.value_or(-1) + 1);
-  };
-  const RequestHash hash = HashRequestId(pending->path_arguments[0]);
-  const auto admit_resume = [this, pending, hash, start_resume] {
-    Admit(*pending, 1, hash, start_resume);
-  };
-  if (context_.quotas.ReserveForResume(pending->tenant.id, hash,
-                                       Clock::now())) {
-    context_.quotas.WaitForSync(admit_resume);
-  } else {
-    admit_resume();
-  }
+  // Only the lookup, or an earlier refusal, tells the number of choices.
+  AdmissionRequest request{.tenant_id = pending->tenant.id,
+                           .resume_id = pending->path_arguments[0]};
+  request.stream_count = context_.quotas.GetResumeStreamCount(
+      request.tenant_id, HashRequestId(request.resume_id));
+  Admit(*pending, request, [this, pending, request, last_position] {
+    const auto runner = AddResponder(*pending, 1, /*is_stream=*/true).front();
+    runner->source().AcquireSlots(request.stream_count);
+    runner->StartResume(request.resume_id, last_position.value_or(-1) + 1);
+  });
   return absl::OkStatus();
 }
 
-bool GenerationEndpoints::Admit(const HttpCall& call, int stream_count,
-                                std::optional<RequestHash> resume_hash,
+bool GenerationEndpoints::Admit(const HttpCall& call,
+                                const AdmissionRequest& request,
                                 std::function<void()> on_admission) {
-  if (!call.exchange->IsConnected()) return false;
-  if (!CheckLimits(call, stream_count, resume_hash)) return false;
-  const TimePoint now = Clock::now();
-  if (!context_.quotas.GetState(call.tenant.id, stream_count, now, resume_hash)
-           .needs_sync) {
-    if (resume_hash)
-      context_.quotas.RecordResumeAdmission(call.tenant.id, *resume_hash);
-    on_admission();
-    return true;
-  }
-  context_.quotas.WaitForSync([this, &call, stream_count, resume_hash,
-                               on_admission = std::move(on_admission)] {
-    Admit(call, stream_count, resume_hash, on_admission);
-  });
-  return true;
+  return DecideAdmission(
+      context_, request,
+      [this, &call, request,
+       on_admission = std::move(on_admission)](const QuotaState& state) {
+        if (!call.exchange->IsConnected() || !CheckLimits(call, request, state))
+          return false;
+        on_admission();
+        return true;
+      });
 }
 
-bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count,
-                                      std::optional<RequestHash> resume_hash) {
+bool GenerationEndpoints::CheckLimits(const HttpCall& call,
+                                      const AdmissionRequest& request,
+                                      const QuotaState& state) {
   // The tenants may have changed while the request waited.
-  if (const auto error = FindGenerationAccessError(*context_.ledger.tenants(),
-                                                   call.key_hash)) {
-    Refuse(call, MakeErrorResponse(*error));
-    return false;
-  }
-  const auto get_state = [&] {
-    return context_.quotas.GetState(call.tenant.id, stream_count, Clock::now(),
-                                    resume_hash);
-  };
-  QuotaState state = get_state();
-  // An acknowledgement raises no event. A flood must cost no system calls.
-  if (state.excess == QuotaState::Excess::kStreams &&
-      !context_.quotas.IsFlooding(call.tenant.id, Clock::now())) {
-    responders_.ReleaseDeliveredSlots(call.tenant.id);
-    state = get_state();
-  }
-  if (state.excess != QuotaState::Excess::kNone) {
+  std::optional<ApiError> error =
+      FindGenerationAccessError(*context_.ledger.tenants(), call.key_hash);
+  if (!error && state.excess != QuotaState::Excess::kNone) {
     context_.quotas.RecordRefusal(call.tenant.id, Clock::now());
-    if (resume_hash) {
-      context_.quotas.ReserveForResume(call.tenant.id, *resume_hash,
-                                       Clock::now());
-    }
-    // The tenant's debt may outlast the window of the request that it repeats.
-    context_.ledger.RestartResumeWindow(
-        {.tenant_id = call.tenant.id,
-         .id = resume_hash ? call.path_arguments[0] : "",
-         .idempotency_key =
-             std::string(call.request.GetHeader("idempotency-key"))},
-        std::min(state.refill_delay, kMaxRetryDelay));
-    Refuse(call, MakeQuotaRefusal(
-                     call.tenant, state,
-                     GetBillingRates(context_.config).calls_per_output_token));
+    Refuse(call, request,
+           MakeQuotaRefusal(
+               call.tenant, state,
+               GetBillingRates(context_.config).calls_per_output_token));
     return false;
   }
-  const std::optional<ApiError> error = check_availability_(call.tenant.id);
-  if (error) Refuse(call, MakeErrorResponse(*error));
+  if (!error) error = check_availability_(call.tenant.id);
+  if (error) Refuse(call, request, MakeErrorResponse(*error));
   return !error;
 }
 
 void GenerationEndpoints::Refuse(const HttpCall& call,
+                                 const AdmissionRequest& request,
                                  const HttpResponse& response) {
   context_.metrics.RecordRefusal(context_.metrics.GetTenantReport(call.tenant),
                                  response.status);
+  PrepareRetry(context_, request, response);
   call.exchange->SendResponse(response);
+}
+
+void GenerationEndpoints::Refuse(const PendingRequest& pending,
+                                 const HttpResponse& response) {
+  Refuse(pending.call, pending.admission, response);
 }
 
 std::vector<std::shared_ptr<RequestRunner>> GenerationEndpoints::AddResponder(

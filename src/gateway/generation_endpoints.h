@@ -8,6 +8,7 @@
 #include "gateway/body_worker.h"
 #include "gateway/grammar_cache.h"
 #include "gateway/referenced_answers.h"
+#include "gateway/request_admission.h"
 #include "gateway/responder_set.h"
 #include "gateway/router.h"
 
@@ -37,17 +38,21 @@ class GenerationEndpoints {
   void ParseRequest(const std::shared_ptr<PendingRequest>& pending);
   // Returns false if it refused the request, or must parse it again.
   bool HandleParsedRequest(const std::shared_ptr<PendingRequest>& pending);
+  // Only a repeat can succeed, if its request preceded a lower `max_streams`.
+  void AdmitOversizedRequest(const std::shared_ptr<PendingRequest>& pending);
+  bool AdmitRequest(const std::shared_ptr<PendingRequest>& pending);
   void StartGeneration(PendingRequest& pending);
   // Returns true, or else sends a refusal.
-  bool CheckLimits(const HttpCall& call, int stream_count,
-                   std::optional<RequestHash> resume_hash = std::nullopt);
+  bool CheckLimits(const HttpCall& call, const AdmissionRequest& request,
+                   const QuotaState& state);
   // Runs `on_admission`, which must own `call`, or else sends a refusal. It may
   // first wait for the other gateways' use of the quota. Returns false if it
   // refused the request without waiting.
-  bool Admit(const HttpCall& call, int stream_count,
-             std::optional<RequestHash> resume_hash,
+  bool Admit(const HttpCall& call, const AdmissionRequest& request,
              std::function<void()> on_admission);
-  void Refuse(const HttpCall& call, const HttpResponse& response);
+  void Refuse(const HttpCall& call, const AdmissionRequest& request,
+              const HttpResponse& response);
+  void Refuse(const PendingRequest& pending, const HttpResponse& response);
   std::vector<std::shared_ptr<RequestRunner>> AddResponder(HttpCall& call,
                                                            int runner_count,
                                                            bool is_stream);

@@ -9,6 +9,7 @@
 namespace moeserve {
 namespace {
 
+constexpr char kRetryDelayHeader[] = "retry-after-ms";
 constexpr Duration kMaxQuotaJitter = std::chrono::milliseconds(250);
 constexpr Duration kMaxOverloadJitter = std::chrono::milliseconds(3500);
 
@@ -32,7 +33,7 @@ HttpResponse MakeErrorResponse(const ApiError& error, HttpHeaders headers,
         "Retry-After",
         std::to_string(ceil<std::chrono::seconds>(delay).count()));
     headers.emplace_back(
-        "retry-after-ms",
+        kRetryDelayHeader,
         std::to_string(ceil<std::chrono::milliseconds>(delay).count()));
   }
   // Without this header, SDKs repeat a request after every 409 and 5xx.
@@ -44,6 +45,14 @@ HttpResponse MakeErrorResponse(const ApiError& error, HttpHeaders headers,
   return {.status = error.http_status,
           .headers = std::move(headers),
           .body = FormatErrorBody(error)};
+}
+
+std::optional<Duration> FindRetryDelay(const HttpResponse& response) {
+  for (const auto& [name, value] : response.headers) {
+    if (name == kRetryDelayHeader)
+      return std::chrono::milliseconds(std::stoll(value));
+  }
+  return std::nullopt;
 }
 
 HttpResponse MakeJsonResponse(absl::StatusOr<std::string> body) {

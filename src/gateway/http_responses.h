@@ -1,6 +1,7 @@
 #ifndef MOESERVE_GATEWAY_HTTP_RESPONSES_H_
 #define MOESERVE_GATEWAY_HTTP_RESPONSES_H_
 
+#include <optional>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -21,6 +22,9 @@ HttpResponse MakeErrorResponse(
 
 // Returns 200 with the JSON in `body`, or the response to its error.
 HttpResponse MakeJsonResponse(absl::StatusOr<std::string> body);
+
+// Returns the retry hint that MakeErrorResponse() has set, if any.
+std::optional<Duration> FindRetryDelay(const HttpResponse& response);
 
 }  // namespace moeserve
 

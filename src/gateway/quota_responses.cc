@@ -45,20 +45,25 @@ HttpHeaders MakeQuotaHeaders(const Tenant& tenant, const QuotaState& state,
   return headers;
 }
 
+ApiError MakeQuotaError(const Tenant& tenant, const QuotaState& state) {
+  const bool is_stream_excess = state.excess == QuotaState::Excess::kStreams;
+  return {.http_status = 429,
+          .message = fmt::format(
+              "tenant {} has reached its quota: {} is {}", tenant.name,
+              is_stream_excess ? "max_streams" : "expert_calls_per_second",
+              is_stream_excess ? tenant.max_streams
+                               : tenant.expert_calls_per_second),
+          .code = "rate_limit_exceeded",
+          .retryable = true};
+}
+
 HttpResponse MakeQuotaRefusal(const Tenant& tenant, const QuotaState& state,
                               int calls_per_token) {
-  const bool is_stream_excess = state.excess == QuotaState::Excess::kStreams;
-  return MakeErrorResponse(
-      {.http_status = 429,
-       .message = fmt::format(
-           "tenant {} has reached its quota: {} is {}", tenant.name,
-           is_stream_excess ? "max_streams" : "expert_calls_per_second",
-           is_stream_excess ? tenant.max_streams
-                            : tenant.expert_calls_per_second),
-       .code = "rate_limit_exceeded",
-       .retryable = true},
-      MakeQuotaHeaders(tenant, state, calls_per_token),
-      is_stream_excess ? kStreamRetryDelay : state.refill_delay);
+  return MakeErrorResponse(MakeQuotaError(tenant, state),
+                           MakeQuotaHeaders(tenant, state, calls_per_token),
+                           state.excess == QuotaState::Excess::kStreams
+                               ? kStreamRetryDelay
+                               : state.refill_delay);
 }
 
 }  // namespace moeserve

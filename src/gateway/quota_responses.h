@@ -1,6 +1,7 @@
 #ifndef MOESERVE_GATEWAY_QUOTA_RESPONSES_H_
 #define MOESERVE_GATEWAY_QUOTA_RESPONSES_H_
 
+#include "gateway/api/error.h"
 #include "gateway/quota/quota_tracker.h"
 #include "net/http/exchange.h"
 #include "storage/ledger/tenant.h"
@@ -16,6 +17,9 @@ HttpHeaders MakeQuotaHeaders(const Tenant& tenant, const QuotaState& state,
 // Returns the 429 response for `state.excess`.
 HttpResponse MakeQuotaRefusal(const Tenant& tenant, const QuotaState& state,
                               int calls_per_token);
+
+// Returns the error of that response.
+ApiError MakeQuotaError(const Tenant& tenant, const QuotaState& state);
 
 }  // namespace moeserve
 

@@ -56,8 +56,6 @@ absl::StatusOr<RequestContent> RestoreContent(const RequestRecord& record,
 
 int CountUsableTokens(const GenerationRequest& request, int recorded_count,
                       int start_position) {
-  // A later choice may repeat the logprobs that position 0 has.
-  if (request.prompt_logprob_count && request.choice_count > 1) return 0;
   return request.has_logprobs() ? std::min(recorded_count, start_position)
                                 : recorded_count;
 }

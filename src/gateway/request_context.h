@@ -2,11 +2,13 @@
 #define MOESERVE_GATEWAY_REQUEST_CONTEXT_H_
 
 #include <boost/asio/io_context.hpp>
+#include <functional>
 #include <memory>
 #include <string>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "base/crypto.h"
 #include "gateway/gateway_metrics.h"
 #include "gateway/quota/quota_tracker.h"
 #include "gateway/session_client/generation.h"
@@ -28,6 +30,8 @@ struct RequestContext {
   QuotaTracker& quotas;
   GatewayMetrics& metrics;
   GenerationOptions generation_options;
+  // For requests without a `seed`.
+  std::function<uint64_t()> draw_seed = GenerateRandomUint64;
   // The receivers of the ledger's notices, by request id and epoch.
   absl::flat_hash_map<std::pair<std::string, int>, RequestRunner*> owners;
   // By tenant, the superseded connections that need no stream slot.

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 #include <utility>
 
+#include "gateway/quota_responses.h"
 #include "gateway/request/ownership_errors.h"
 #include "gateway/request_errors.h"
 
@@ -191,12 +193,11 @@ bool RequestRunner::AcquireSupersededSlot() {
   return true;
 }
 
-// A limit that was lowered below `n` must not keep the request from ending.
-int RequestRunner::CountMissingSlots() const {
-  const int choice_count = content().generation.choice_count;
-  return (max_streams_ > 0 ? std::min<int64_t>(choice_count, max_streams_)
-                           : choice_count) -
-         source_.slot_count();
+AdmissionRequest RequestRunner::MakeAdmissionRequest() const {
+  return {.tenant_id = tenant_id_,
+          .stream_count = content().generation.choice_count,
+          .resume_id = machine_.is_post() ? "" : content().header.id,
+          .idempotency_key = machine_.idempotency_key().key};
 }
 
 void RequestRunner::StopNotices() {
@@ -231,20 +232,37 @@ void RequestRunner::Execute(const ownership::LoadTokens& action) {
   source_.LoadRecordedTokens(action.tokens, action.cached_token_count,
                              start_position());
   pending_events_.emplace_back(MakeOutputEvent());
-  // A resume was admitted with one slot, before its choices were known.
-  if (phase() != Phase::kPrepared || source_.is_complete() ||
-      CountMissingSlots() <= 0) {
+}
+
+// The slot of the lookup is returned, so that waiting resumes hold none.
+void RequestRunner::Execute(ownership::AcquireSlots /*action*/) {
+  const AdmissionRequest request = MakeAdmissionRequest();
+  if (source_.is_complete() || source_.slot_count() >= request.stream_count) {
+    pending_events_.emplace_back(ownership::SlotsAcquired{});
     return;
   }
-  if (context_.quotas
-          .GetState(tenant_id_, CountMissingSlots(), Clock::now(),
-                    HashRequestId(content().header.id))
-          .excess == QuotaState::Excess::kStreams) {
-    pending_events_.emplace_back(
-        ownership::GenerationFailed{MakeReplayQuotaError()});
-  } else {
-    source_.AcquireChoiceSlots();
-  }
+  source_.Release();
+  DecideAdmission(
+      context_, request,
+      [this, weak_self = weak_from_this()](const QuotaState& state) {
+        if (weak_self.expired() || is_ending()) return false;
+        const bool is_admitted = state.excess == QuotaState::Excess::kNone;
+        if (is_admitted) {
+          source_.AcquireSlots(content().generation.choice_count);
+          pending_events_.emplace_back(ownership::SlotsAcquired{});
+        } else {
+          pending_events_.emplace_back(ownership::GenerationFailed{
+              MakeQuotaError(machine_.tenant(), state)});
+        }
+        // The decision may be inside Dispatch(), or in a later handler.
+        boost::asio::post(context_.event_loop, [weak_self] {
+          if (const auto self = weak_self.lock()) {
+            self->DispatchPendingEvents();
+            self->on_change_();
+          }
+        });
+        return is_admitted;
+      });
 }
 
 void RequestRunner::Execute(ownership::StartReplay action) {
@@ -252,7 +270,8 @@ void RequestRunner::Execute(ownership::StartReplay action) {
   if (action.is_reread && context_.quotas.IsOverStreamLimit(tenant_id_))
     source_.Release();
   if (!source_.has_stream_slot()) {
-    if (context_.quotas.GetState(tenant_id_, CountMissingSlots(), Clock::now())
+    // No takeover follows, so it has no claim on another connection's slots.
+    if (CheckQuota(context_, {tenant_id_, content().generation.choice_count})
             .excess != QuotaState::Excess::kNone) {
       pending_events_.emplace_back(
           ownership::GenerationFailed{MakeReplayQuotaError()});

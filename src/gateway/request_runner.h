@@ -10,6 +10,7 @@
 
 #include "base/timer.h"
 #include "gateway/request/ownership_machine.h"
+#include "gateway/request_admission.h"
 #include "gateway/token_source.h"
 
 namespace moeserve {
@@ -90,6 +91,11 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   // Ends kSettling with `error`. The ledger still tries to commit.
   void StopWaitingForSettlement(const ApiError& error);
 
+  // Call it with the error that the client gets; see PrepareRetry().
+  void HandleErrorResponse(const HttpResponse& response) {
+    PrepareRetry(context_, MakeAdmissionRequest(), response);
+  }
+
   void HandleNotice(OwnerNotice notice);
 
   // Runs `task` in its tenant's turn of RequestContext::backlog_queue.
@@ -127,6 +133,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
 
   void Execute(ownership::StartGeneration action);
   void Execute(const ownership::LoadTokens& action);
+  void Execute(ownership::AcquireSlots action);
   void Execute(ownership::StartReplay action);
   void Execute(ownership::ReleaseQuota action);
   void Execute(ownership::PublishPrefix action);
@@ -150,8 +157,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   void HandleSourceChange();
   void StopNotices();
   bool AcquireSupersededSlot();
-  // Returns the stream slots that the request lacks to generate all choices.
-  int CountMissingSlots() const;
+  AdmissionRequest MakeAdmissionRequest() const;
   std::optional<RequestVerdict> GetVerdict() const;
 
   RequestContext& context_;

@@ -164,7 +164,9 @@ HttpHeaders Responder::MakeHeaders() const {
 void Responder::SendError(const ApiError& error) {
   if (!exchange().IsConnected()) return;
   if (!runners().front()->is_recorded()) setup_.on_refusal(error.http_status);
-  exchange().SendResponse(MakeErrorResponse(error, MakeHeaders()));
+  const HttpResponse response = MakeErrorResponse(error, MakeHeaders());
+  runners().front()->HandleErrorResponse(response);
+  exchange().SendResponse(response);
 }
 
 void Responder::Finish() {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/latency_limits.h"
+#include "gateway/http_responses.h"
 
 namespace moeserve {
 namespace {
@@ -149,6 +150,8 @@ void StreamResponder::SendTerminalEvent() {
   }
   std::string events;
   if (error) {
+    if (error->http_status == 429)
+      runner_.HandleErrorResponse(MakeErrorResponse(*error));
     formatter_->AppendErrorEvent(*error, events);
   } else {
     formatter_->AppendFinalEvents(runner_.usage(), events);

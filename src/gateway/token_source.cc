@@ -46,12 +46,12 @@ int64_t TokenSource::EstimateDecodeCalls() const {
 
 void TokenSource::ReserveQuota() {
   quota_->SetUnusedCalls(CountPrefillCalls(0) + EstimateDecodeCalls());
-  AcquireChoiceSlots();
+  AcquireSlots(content_.generation.choice_count);
 }
 
-void TokenSource::AcquireChoiceSlots() {
-  while (slot_count() < content_.generation.choice_count)
-    choice_slots_.emplace_back(context_.quotas, tenant_id_);
+void TokenSource::AcquireSlots(int slot_count) {
+  if (!quota_) quota_.emplace(context_.quotas, tenant_id_);
+  quota_->SetSlotCount(slot_count);
 }
 
 void TokenSource::MarkOwned() {
@@ -148,7 +148,6 @@ void TokenSource::StartGeneration(bool is_recovery) {
 void TokenSource::Release() {
   quota_.reset();
   KeepUncommittedTokens();
-  choice_slots_.clear();
   SetGenerating(false);
   if (is_complete_ || !generation_) return;
   if (const auto time = std::exchange(last_event_time_, std::nullopt)) {

@@ -2,7 +2,6 @@
 #define MOESERVE_GATEWAY_TOKEN_SOURCE_H_
 
 #include <functional>
-#include <list>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -25,11 +24,12 @@ class TokenSource : private ChoiceGenerator::Observer {
               const RequestContent& content, std::function<void()> on_change);
   ~TokenSource() override { SetGenerating(false); }
 
-  // Charges the quota for the expected work of a new request. Calls the next.
+  // Takes a stream slot for each choice, and charges the quota for the expected
+  // work.
   void ReserveQuota();
 
-  // Takes a stream slot for each choice after the first, until Release().
-  void AcquireChoiceSlots();
+  // Holds `slot_count` stream slots until Release(), also after an earlier one.
+  void AcquireSlots(int slot_count);
 
   void set_group(PromptGroup group) { group_ = std::move(group); }
 
@@ -53,9 +53,9 @@ class TokenSource : private ChoiceGenerator::Observer {
   // as in Generation::Stop().
   void Release();
 
-  // Takes a stream slot again after Release(), until the next Release().
+  // Takes the slots of all choices again after Release(), until the next one.
   void ReacquireStreamSlot() {
-    quota_.emplace(context_.quotas, tenant_id_);
+    AcquireSlots(content_.generation.choice_count);
     OfferSlotToResumes();
   }
 
@@ -82,7 +82,7 @@ class TokenSource : private ChoiceGenerator::Observer {
   // How many of tokens() came from the ledger.
   size_t recorded_token_count() const { return recorded_token_count_; }
   bool has_stream_slot() const { return quota_.has_value(); }
-  int slot_count() const { return has_stream_slot() + choice_slots_.size(); }
+  int slot_count() const { return quota_ ? quota_->slot_count() : 0; }
   bool is_complete() const { return is_complete_; }
   // Has a value after the admission or LoadRecordedTokens().
   std::optional<int> cached_token_count() const { return cached_token_count_; }
@@ -109,7 +109,6 @@ class TokenSource : private ChoiceGenerator::Observer {
   const RequestContent& content_;
   const std::function<void()> on_change_;
   std::optional<QuotaReservation> quota_;
-  std::list<QuotaReservation> choice_slots_;
   std::optional<RequestHash> owned_hash_;
   bool is_replay_charged_ = false;  // In full, until its admission.
   PromptGroup group_;

@@ -1,11 +1,14 @@
 """`n`: the choices of a request share one prefill, one record and one sequence of positions."""
 
+import contextlib
+
 import pytest
 
 from harness.choices import assert_choices_match, join_choices, list_stream_order
 from harness.constraints import make_tools
 from harness.expectations import assert_error, assert_usage, count_expert_calls
-from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, kill_processes, wait_for_record
+from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes,
+                          wait_for_record)
 from harness.program import wait_until
 
 # The stop string ends the choices at different positions.
@@ -66,6 +69,50 @@ def test_resume_continues_every_choice_from_any_position(cluster, client):
             stream.request_id, position).read_to_end()
 
         assert resumed.events == stream.events[position + 1:]
+
+
+@pytest.mark.parametrize("max_tokens", [0, 3])
+def test_resume_of_a_scored_body_has_the_prompt_logprobs_in_every_choice(client, max_tokens):
+    body = BODY | {"logprobs": 1, "echo": True, "prompt_logprobs": 2, "max_tokens": max_tokens}
+    result = client.complete(body).parse_json()
+    stream = client.resume_stream(result["id"]).read_to_end()
+    assert_choices_match(join_choices(stream.events), result["choices"])
+
+    for position in stream.positions:
+        resumed = client.resume_stream(result["id"], position).read_to_end()
+
+        assert resumed.events == stream.events[position + 1:]
+
+
+def test_resume_of_scored_choices_decodes_no_recorded_token_again(start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    body = BODY | {"logprobs": 1, "echo": True, "max_tokens": 50, "stop": None, "ignore_eos": True}
+    stream = client.open_stream(body).read_to_end()
+
+    resumed = client.resume_stream(stream.request_id, 195).read_to_end()
+
+    assert resumed.events == stream.events[196:]
+    [gateway] = cluster.get_processes("gateway")
+    assert "moeserve_gateway_completion_tokens_total 204\n" in cluster.fetch_metrics(gateway)
+
+
+def test_earlier_connection_on_another_gateway_does_not_block_the_resume(start_cluster):
+    cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.create_tenant(max_streams=6)
+    other_client = cluster.make_client(gateway=1)
+    other_client.api_key = client.api_key
+    stream = client.open_stream(LONG_BODY | {"n": 4}).read_tokens(5)
+    wait_until(lambda: other_client.complete(SHORT_BODY | {"n": 3}).status == 429, "the report")
+
+    def try_resume():
+        with contextlib.closing(other_client.send_request(
+                "GET", f"/v1/requests/{stream.request_id}/stream")) as connection:
+            return connection.getresponse().status == 200
+
+    # The timeout is below --send-timeout, which would free the slots.
+    wait_until(try_resume, "the resume", timeout=30)
+    stream.close()
 
 
 def test_cancel_keeps_the_reason_of_a_finished_choice(cluster, client):

@@ -1,12 +1,13 @@
 """An accepted request can complete although its quota debt outlasts the resume window."""
 
+import threading
 import time
 
 import pytest
 
 from harness.expectations import count_expert_calls
 from harness.ledger import get_ledger
-from harness.load import NO_ADMISSION_LIMITS, freeze_processes, wait_for_record
+from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes, wait_for_record
 from harness.program import wait_until
 
 RESUME_WINDOW_SECONDS = 4
@@ -83,3 +84,28 @@ def test_repeat_of_an_array_outlasts_its_own_debt(cluster):
         wait_for_record(client, request_id, "completed")
     usage = client.get_json("/v1/usage")
     assert (usage["requests"], usage["completion_tokens"]) == (2, 40)
+
+
+def test_resume_of_choices_outlasts_a_lack_of_some_slots(cluster):
+    client = cluster.create_tenant(max_streams=4)
+    [request_id] = interrupt_request(
+        cluster, client, BODY | {"prompt": [[900]], "n": 4, "stream": True})
+    other_stream = client.open_stream(LONG_BODY | {"logprobs": 20}).read_tokens(1)
+    timer = threading.Timer(DEBT_SECONDS, other_stream.close)
+    timer.start()
+
+    retry_until_admitted(client, "GET", f"/v1/requests/{request_id}/stream")
+
+    timer.join()
+    wait_for_record(client, request_id, "completed")
+
+
+def test_repeat_outlasts_a_debt_of_cpu_time(cluster):
+    client = cluster.create_tenant(expert_calls_per_second=5000)
+    request = ("POST", "/v1/completions", BODY | {"prompt": [900]}, {"Idempotency-Key": "key"})
+    assert client.request(*request).status == 200
+    # Each entry of each prompt counts as 0.5 microseconds, and the tenant has 0.5% of a core.
+    logit_bias = {str(token): -1 for token in range(6500)}
+    client.complete({"prompt": [[1]] * 32, "max_tokens": 1, "logit_bias": logit_bias}).parse_json()
+
+    retry_until_admitted(client, *request)

@@ -22,9 +22,10 @@ std::string FormatBody(const RequestHistory& request) {
     prompts.push_back(fmt::format("[{}]", fmt::join(tokens, ",")));
   }
   return fmt::format(
-      R"({{"prompt":[{}],"max_tokens":{},"seed":{},"n":{},"echo":{}{}{}{}{}}})",
-      fmt::join(prompts, ","), plan.max_tokens, request.seed, plan.choice_count,
-      plan.has_echo,
+      R"({{"prompt":[{}],"max_tokens":{},"{}":{},"n":{},"echo":{}{}{}{}{}}})",
+      fmt::join(prompts, ","), plan.max_tokens,
+      plan.omits_seed ? "top_k" : "seed", request.seed + plan.omits_seed,
+      plan.choice_count, plan.has_echo,
       plan.is_stream
           ? R"(,"stream":true,"stream_options":{"include_usage":true})"
           : "",

@@ -58,6 +58,9 @@ struct GatewayNode::Services {
                                runtime.connection_options())
                   .value()),
         gossip(*peers, quotas, runtime.options().listen.ToString()) {
+    context.draw_seed = [&environment = dependencies.environment] {
+      return uint64_t{1} * environment.DrawInteger(1, 1 << 30) << 32;
+    };
     endpoints.AddRoutes(router);
     AddRecordRoutes(router, ledger, worker);
     // A compilation would run on another thread, outside simulated time.

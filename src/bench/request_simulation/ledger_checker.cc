@@ -9,6 +9,8 @@ using in_memory::RequestRow;
 
 bool IsRowOfPrompt(const RequestRow& row, const RequestHistory& request,
                    int prompt_index) {
+  if (request.plan.omits_seed)
+    return row.request.idempotency_key == std::to_string(request.seed);
   return row.request.seed == request.seed &&
          row.request.prompt_token_count ==
              request.plan.first_prompt_token_count + prompt_index;

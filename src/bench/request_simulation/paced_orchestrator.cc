@@ -96,7 +96,19 @@ void PacedOrchestrator::StartSession(Link& link,
     events.add_refused()->set_session_id(start.session_id());
     return;
   }
-  const GenerationRequest request = ConvertFromWire(start.request()).value();
+  GenerationRequest request = ConvertFromWire(start.request()).value();
+  GenerationRequest unscored_request = request;  // Any choice may score.
+  unscored_request.prompt_logprob_count.reset();
+  const uint64_t hash = HashGenerationRequest(unscored_request);
+  // As in RequestPlan::omits_seed.
+  if (request.sampling.top_k > 0)
+    request.sampling.seed = request.sampling.top_k - 1;
+  // An orchestrator that finds kept sessions by id would send other tokens.
+  environment_.Require(
+      request_hashes_.try_emplace(start.request_id(), hash).first->second ==
+          hash,
+      "wrong_token", "one id of r{} has two seeds or prompts",
+      request.sampling.seed);
   const Duration prefill_time =
       environment_.DrawDuration(0s, environment_.DrawBool(0.2) ? 2s : 100ms);
   Session& session =

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "bench/request_simulation/scenario.h"
@@ -65,7 +66,8 @@ class PacedOrchestrator {
   simulation::Process& process_;
   const PublicationCallback on_publication_;
   std::list<Link> links_;
-  std::optional<PeriodicTimer> timer_;  // Absent without sessions.
+  std::map<std::string, uint64_t> request_hashes_;  // By request id.
+  std::optional<PeriodicTimer> timer_;              // Absent without sessions.
   std::unique_ptr<RpcServer> server_;
 };
 

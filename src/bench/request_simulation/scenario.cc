@@ -68,6 +68,9 @@ RequestPlan DrawRequest(Environment& environment, const Scenario& scenario,
     plan.has_logprobs = environment.DrawBool(0.7);
     if (environment.DrawBool(0.5)) plan.max_tokens = 0;
   }
+  plan.omits_seed = plan.has_idempotency_key &&
+                    plan.prompt_count * plan.choice_count == 1 &&
+                    environment.DrawBool(0.7);
   return plan;
 }
 

@@ -25,6 +25,9 @@ struct RequestPlan {
   TenantId tenant_id = 0;
   bool is_stream = false;
   bool has_idempotency_key = false;
+  // Then `top_k` is its seed plus 1, and replaces the one that a gateway draws.
+  // Requires a key, one prompt and one choice.
+  bool omits_seed = false;
   bool has_logprobs = false;
   bool has_echo = false;
   bool has_schema = false;

@@ -20,9 +20,10 @@ class PromptFormatter {
   PromptFormatter(const Tokenizer& tokenizer, const GenerationRequest& request,
                   const ResponseOptions& options);
 
-  // Call it with position 0 before anything is formatted with the prompt.
-  void SetFirstToken(const SampledToken& token) {
-    scored_tokens_ = token.prompt_logprobs;
+  // Keeps the prompt's logprobs if `token` has them: position 0 does or, after
+  // a resume, the first token of a later choice.
+  void ReadPromptLogprobs(const SampledToken& token) {
+    if (token.prompt_logprobs) scored_tokens_ = token.prompt_logprobs;
   }
 
   // Precedes the text of each choice. Empty without `echo`.

@@ -123,7 +123,8 @@ PromptFormatter MakePromptFormatter(const Tokenizer& tokenizer,
                                     const ResponseOptions& options,
                                     const PromptOutput& output) {
   PromptFormatter formatter(tokenizer, *output.request, options);
-  if (!output.tokens.empty()) formatter.SetFirstToken(output.tokens.front());
+  if (!output.tokens.empty())
+    formatter.ReadPromptLogprobs(output.tokens.front());
   return formatter;
 }
 
@@ -171,7 +172,7 @@ size_t StreamFormatter::AppendTokenEvent(const SampledToken& token,
     return responses_formatter_->AppendTokenEvent(token.token, decoded, output);
   }
 
-  if (position == 0) prompt_formatter_.SetFirstToken(token);
+  prompt_formatter_.ReadPromptLogprobs(token);
   if (starts_choice) decoded.text.insert(0, prompt_formatter_.echoed_text());
   const size_t count = is_prompt_only_ ? 0 : 1;
   AppendRoleEventsOnce(output);
@@ -228,7 +229,7 @@ size_t StreamFormatter::AppendDelta(int choice_index,
 
 void StreamFormatter::SkipToken(const SampledToken& token) {
   TakePromptTokenIdsField();
-  if (token_count() == 0) prompt_formatter_.SetFirstToken(token);
+  prompt_formatter_.ReadPromptLogprobs(token);
   const DecodedToken decoded = decoder_.DecodeToken(token.token);
   if (responses_formatter_)
     responses_formatter_->SkipToken(token.token, decoded);

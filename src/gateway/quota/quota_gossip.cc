@@ -33,6 +33,8 @@ void AppendReports(const std::vector<QuotaReport>& reports,
     copy_hashes(resumes.admitted_hashes, entry.mutable_admitted_hashes());
     entry.mutable_owned_call_counts()->Add(resumes.owned_call_counts.begin(),
                                            resumes.owned_call_counts.end());
+    entry.mutable_waiting_slot_counts()->Add(
+        resumes.waiting_slot_counts.begin(), resumes.waiting_slot_counts.end());
   }
 }
 
@@ -40,16 +42,17 @@ QuotaReport ConvertReport(const wire::QuotaReport& entry) {
   const auto copy_hashes = [](const auto& field) {
     return std::vector<RequestHash>(field.begin(), field.end());
   };
-  return {
-      entry.tenant_id(),
-      entry.stream_count(),
-      entry.expert_call_delta(),
-      entry.unused_call_count(),
-      {copy_hashes(entry.waiting_hashes()),
-       entry.is_rate_limited(),
-       copy_hashes(entry.owned_hashes()),
-       copy_hashes(entry.admitted_hashes()),
-       {entry.owned_call_counts().begin(), entry.owned_call_counts().end()}}};
+  return {entry.tenant_id(),
+          entry.stream_count(),
+          entry.expert_call_delta(),
+          entry.unused_call_count(),
+          {copy_hashes(entry.waiting_hashes()),
+           entry.is_rate_limited(),
+           copy_hashes(entry.owned_hashes()),
+           copy_hashes(entry.admitted_hashes()),
+           {entry.owned_call_counts().begin(), entry.owned_call_counts().end()},
+           {entry.waiting_slot_counts().begin(),
+            entry.waiting_slot_counts().end()}}};
 }
 
 QuotaTracker::PeerId GetPeerId(const Connection& connection) {
@@ -158,7 +161,7 @@ void QuotaGossip::BroadcastReports() {
 void QuotaGossip::SendPeriodicReports() {
   CollectReports();
   const TimePoint now = Clock::now();
-  // An answer takes up to one interval, and a gateway of 0.7.0 gives none.
+  // An answer takes up to one interval, and a frozen gateway gives none.
   const bool can_start_sync =
       sync_id_ == 0 || (is_sync_deferred_ &&
                         now > sync_start_time_ + 3 * kBackgroundInterval / 2);

@@ -8,9 +8,10 @@
 
 namespace moeserve {
 
-// One stream slot, and expert calls that are charged ahead of their use.
-// Destruction releases the slot and refunds the unused calls, so no path of a
-// request can leak either. It reads the clock only when it changes `tracker`.
+// The stream slots of a request, at first one, and expert calls that are
+// charged ahead of their use. Destruction releases the slots and refunds the
+// unused calls, so no path of a request can leak either. It reads the clock
+// only when it changes `tracker`.
 class QuotaReservation {
  public:
   QuotaReservation(QuotaTracker& tracker, int64_t tenant_id)
@@ -22,10 +23,18 @@ class QuotaReservation {
   ~QuotaReservation() {
     SetOwnedRequest(std::nullopt);
     AddUnusedCalls(-unused_call_count_);
-    tracker_.AddUsage(tenant_id_, -1, -unused_call_count_, Clock::now());
+    tracker_.AddUsage(tenant_id_, -slot_count_, -unused_call_count_,
+                      Clock::now());
   }
 
-  // The slot and the unused calls do not block a resume of the request `hash`.
+  void SetSlotCount(int slot_count) {
+    if (slot_count == slot_count_) return;
+    tracker_.AddUsage(tenant_id_, slot_count - slot_count_, 0, Clock::now());
+    slot_count_ = slot_count;
+  }
+  int slot_count() const { return slot_count_; }
+
+  // The slots and the unused calls do not block a resume of the request `hash`.
   void SetOwnedRequest(std::optional<RequestHash> hash) {
     AddUnusedCalls(-unused_call_count_);
     if (owned_hash_) tracker_.AddOwnedSlots(tenant_id_, *owned_hash_, -1);
@@ -59,6 +68,7 @@ class QuotaReservation {
 
   QuotaTracker& tracker_;
   const int64_t tenant_id_;
+  int slot_count_ = 1;
   int64_t unused_call_count_ = 0;
   std::optional<RequestHash> owned_hash_;
 };

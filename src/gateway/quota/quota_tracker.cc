@@ -158,6 +158,11 @@ QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
   return state;
 }
 
+int QuotaTracker::LimitStreamCount(int64_t tenant_id, int stream_count) {
+  const int64_t limit = accounts_[tenant_id].limits.max_streams.value_or(0);
+  return limit > 0 ? std::min<int64_t>(stream_count, limit) : stream_count;
+}
+
 bool QuotaTracker::IsOverStreamLimit(int64_t tenant_id) {
   const Account& account = accounts_[tenant_id];
   return account.limits.max_streams &&
@@ -166,13 +171,13 @@ bool QuotaTracker::IsOverStreamLimit(int64_t tenant_id) {
 }
 
 bool QuotaTracker::ReserveForResume(int64_t tenant_id, RequestHash hash,
-                                    TimePoint now) {
-  const QuotaState state = GetState(tenant_id, 1, now, hash);
+                                    TimePoint now, int stream_count) {
+  const QuotaState state = GetState(tenant_id, stream_count, now, hash);
   if (state.excess == QuotaState::Excess::kNone) return false;
   const bool is_rate_limited = state.excess == QuotaState::Excess::kExpertCalls;
   Account& account = accounts_[tenant_id];
   const bool is_new = account.resumes.AddResume(
-      hash, is_rate_limited,
+      hash, stream_count, is_rate_limited,
       now + std::min(state.refill_delay, kMaxResumeRetryDelay) +
           kResumeRetryMargin);
   resuming_tenants_.insert(tenant_id);

@@ -95,13 +95,21 @@ class QuotaTracker {
   QuotaState GetState(int64_t tenant_id, int stream_count, TimePoint now,
                       std::optional<RequestHash> resume_hash = std::nullopt);
 
+  // Returns `stream_count`, or a positive `max_streams` if that is lower.
+  int LimitStreamCount(int64_t tenant_id, int stream_count);
+
   // Returns true while the known streams exceed `max_streams`, as they may from
   // the admission of a resume until its takeover frees a slot.
   bool IsOverStreamLimit(int64_t tenant_id);
 
   // If the quota refuses the resume `hash`, keeps new requests from taking what
   // its retry needs. Returns true if a sync may find its request on a peer.
-  bool ReserveForResume(int64_t tenant_id, RequestHash hash, TimePoint now);
+  bool ReserveForResume(int64_t tenant_id, RequestHash hash, TimePoint now,
+                        int stream_count = 1);
+  // Returns the streams of that resume while it has a reservation, or else 1.
+  int GetResumeStreamCount(int64_t tenant_id, RequestHash hash) {
+    return accounts_[tenant_id].resumes.GetRequiredSlotCount(hash);
+  }
   void RecordResumeAdmission(int64_t tenant_id, RequestHash hash);
   // Ends the reservations whose retry is overdue. Call it twice a second.
   void ExpireResumes(TimePoint now);

@@ -22,24 +22,27 @@ RequestHash HashRequestId(std::string_view request_id) {
   return hash;
 }
 
-bool WaitingResumes::AddResume(RequestHash hash, bool is_rate_limited,
-                               TimePoint expiry_time) {
+bool WaitingResumes::AddResume(RequestHash hash, int slot_count,
+                               bool is_rate_limited, TimePoint expiry_time) {
   if (resumes_.size() == kMaxWaitingResumeCount && !resumes_.contains(hash))
     return false;
   const auto [entry, is_new] = resumes_.try_emplace(hash);
   const Resume previous = entry->second;
   entry->second = {
+      .slot_count = slot_count,
       .is_rate_limited = is_rate_limited,
       .expiry_time = expiry_time,
       .was_overtaken = previous.was_overtaken || previous.is_released};
   const bool is_added = is_new || previous.is_released;
-  if (is_added || previous.is_rate_limited != is_rate_limited)
+  if (is_added || previous.is_rate_limited != is_rate_limited ||
+      previous.slot_count != slot_count) {
     UpdateReservations();
+  }
   return is_added;
 }
 
 bool WaitingResumes::RecordAdmission(RequestHash hash) {
-  if (resumes_.erase(hash) == 0 && !waiting_hashes_.contains(hash))
+  if (resumes_.erase(hash) == 0 && !waiting_slot_counts_.contains(hash))
     return false;
   admitted_hashes_.insert(hash);
   UpdateReservations();
@@ -68,7 +71,12 @@ bool WaitingResumes::RemoveExpiredResumes(TimePoint now) {
 bool WaitingResumes::AddOwnedSlots(RequestHash hash, int slot_delta) {
   owned_requests_[hash].slot_count += slot_delta;
   if (owned_requests_[hash].slot_count == 0) owned_requests_.erase(hash);
-  return waiting_hashes_.contains(hash) && UpdateReservations();
+  return waiting_slot_counts_.contains(hash) && UpdateReservations();
+}
+
+int WaitingResumes::GetRequiredSlotCount(RequestHash hash) const {
+  const auto entry = waiting_slot_counts_.find(hash);
+  return entry == waiting_slot_counts_.end() ? 1 : entry->second;
 }
 
 int64_t WaitingResumes::CountUnusedCalls(RequestHash hash) const {
@@ -105,6 +113,7 @@ ResumeReport WaitingResumes::MakeReport() const {
   for (const auto& [hash, resume] : resumes_) {
     if (resume.is_released) continue;
     report.waiting_hashes.push_back(hash);
+    report.waiting_slot_counts.push_back(resume.slot_count);
     report.is_rate_limited |= resume.is_rate_limited;
   }
   for (const RequestHash hash : reported_owned_hashes_) {
@@ -117,7 +126,7 @@ ResumeReport WaitingResumes::MakeReport() const {
 }
 
 bool WaitingResumes::UpdateReservations() {
-  waiting_hashes_.clear();
+  waiting_slot_counts_.clear();
   remote_call_counts_.clear();
   for (const auto& [peer, report] : peer_reports_) {
     const size_t count =
@@ -131,15 +140,21 @@ bool WaitingResumes::UpdateReservations() {
   is_balance_reserved_ = false;
   absl::flat_hash_set<RequestHash> owned_hashes;
   const auto add_report = [&](const ResumeReport& report) {
-    for (const RequestHash hash : report.waiting_hashes) {
-      if (waiting_hashes_.insert(hash).second && !HasSlot(hash))
-        ++reserved_slot_count_;
+    for (size_t index = 0; index < report.waiting_hashes.size(); ++index) {
+      const RequestHash hash = report.waiting_hashes[index];
+      int& slot_count = waiting_slot_counts_[hash];
+      slot_count =
+          std::max(slot_count, index < report.waiting_slot_counts.size()
+                                   ? report.waiting_slot_counts[index]
+                                   : 1);
       if (owned_requests_.contains(hash)) owned_hashes.insert(hash);
     }
     is_balance_reserved_ |= report.is_rate_limited;
   };
   add_report(MakeReport());
   for (const auto& [peer, report] : peer_reports_) add_report(report);
+  for (const auto& [hash, slot_count] : waiting_slot_counts_)
+    reserved_slot_count_ += HasSlot(hash) ? 0 : slot_count;
   if (owned_hashes == reported_owned_hashes_) return false;
   reported_owned_hashes_ = std::move(owned_hashes);
   return true;

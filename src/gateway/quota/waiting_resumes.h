@@ -27,6 +27,8 @@ struct ResumeReport {
   std::vector<RequestHash> admitted_hashes;
   // The unused calls of each of `owned_hashes`.
   std::vector<int64_t> owned_call_counts;
+  // The slots that each of `waiting_hashes` needs. A missing entry means one.
+  std::vector<int> waiting_slot_counts;
 };
 
 // The resumes of one tenant that its quota has refused on any gateway, until
@@ -35,7 +37,8 @@ struct ResumeReport {
 class WaitingResumes {
  public:
   // Returns true if the resume was not waiting here, and now is.
-  bool AddResume(RequestHash hash, bool is_rate_limited, TimePoint expiry_time);
+  bool AddResume(RequestHash hash, int slot_count, bool is_rate_limited,
+                 TimePoint expiry_time);
 
   // These return true if TakeReport() may have changed.
   bool RecordAdmission(RequestHash hash);
@@ -43,7 +46,8 @@ class WaitingResumes {
   // Ends the reservations of the balance. A resume that is then refused again
   // was overtaken, and keeps its next one unless `should_release_all`.
   bool ReleaseBalance(bool should_release_all);
-  // Counts a stream slot of a request that this gateway has claimed.
+  // Counts a connection with the stream slots of a request that this gateway
+  // has claimed.
   bool AddOwnedSlots(RequestHash hash, int slot_delta);
   bool ApplyReport(uintptr_t peer, const ResumeReport& report);
 
@@ -63,13 +67,17 @@ class WaitingResumes {
     return owned_requests_.contains(hash) || remote_call_counts_.contains(hash);
   }
 
+  // Returns the slots that the resume `hash` was last refused for, or 1.
+  int GetRequiredSlotCount(RequestHash hash) const;
+
   bool has_local_resumes() const { return !resumes_.empty(); }
-  // One for each waiting resume that has no slot.
+  // Of the waiting resumes that have none.
   int64_t reserved_slot_count() const { return reserved_slot_count_; }
   bool is_balance_reserved() const { return is_balance_reserved_; }
 
  private:
   struct Resume {
+    int slot_count = 1;
     bool is_rate_limited = false;
     TimePoint expiry_time;
     bool is_released = false;  // It reserves nothing.
@@ -90,7 +98,7 @@ class WaitingResumes {
   absl::flat_hash_map<uintptr_t, ResumeReport> peer_reports_;  // None is empty.
 
   // Derived by UpdateReservations().
-  absl::flat_hash_set<RequestHash> waiting_hashes_;
+  absl::flat_hash_map<RequestHash, int> waiting_slot_counts_;
   absl::flat_hash_map<RequestHash, int64_t> remote_call_counts_;  // Unused.
   absl::flat_hash_set<RequestHash> reported_owned_hashes_;
   int64_t reserved_slot_count_ = 0;

@@ -61,6 +61,21 @@ TEST_F(WaitingResumesTest, KeepsOneSlotOnAllGatewaysUntilTheAdmission) {
   EXPECT_TRUE(CanAdmit(second_));
 }
 
+TEST_F(WaitingResumesTest, KeepsTheSlotsOfAllChoicesOnAllGateways) {
+  SetLimits({.max_streams = 4});
+  second_.AddUsage(kTenantId, 2, 0, now_);
+  ExchangeReports();
+
+  first_.ReserveForResume(kTenantId, kHash, now_, /*stream_count=*/3);
+  ExchangeReports();
+
+  EXPECT_EQ(second_.GetResumeStreamCount(kTenantId, kHash), 3);
+  second_.AddUsage(kTenantId, -1, 0, now_);
+  EXPECT_FALSE(CanAdmit(second_));
+  second_.AddUsage(kTenantId, -1, 0, now_);
+  EXPECT_TRUE(CanAdmit(second_));
+}
+
 TEST_F(WaitingResumesTest, KeepsTheBalanceUntilTheBucketIsFull) {
   SetLimits({.expert_calls_per_second = 100});
   first_.AddUsage(kTenantId, 0, 1200, now_);

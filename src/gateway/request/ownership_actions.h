@@ -23,6 +23,9 @@ struct LoadTokens {
   int cached_token_count = 0;
 };
 
+// Admits all choices together. Answer with SlotsAcquired or GenerationFailed.
+struct AcquireSlots {};
+
 // Generates the rest of the output. Without a stream slot, it needs a free one.
 struct StartReplay {
   // The claim has superseded no connection, and so has freed no slot.
@@ -95,10 +98,10 @@ struct ReportBrokenInvariant {
 };
 
 using Action =
-    std::variant<StartGeneration, LoadTokens, StartReplay, ReleaseQuota,
-                 PublishPrefix, LookUpRequest, ReadRecord, AcceptRequest,
-                 TakeOverRequest, WithdrawAccept, BeginOwnership, RenewGrant,
-                 StartGrantDelay, WriteCheckpoint, WriteSettlement,
+    std::variant<StartGeneration, LoadTokens, AcquireSlots, StartReplay,
+                 ReleaseQuota, PublishPrefix, LookUpRequest, ReadRecord,
+                 AcceptRequest, TakeOverRequest, WithdrawAccept, BeginOwnership,
+                 RenewGrant, StartGrantDelay, WriteCheckpoint, WriteSettlement,
                  CountSettlement, ReportBrokenInvariant>;
 
 }  // namespace moeserve::ownership

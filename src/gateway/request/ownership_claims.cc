@@ -87,6 +87,13 @@ void OwnershipMachine::PrepareTakeover(const RequestRecord& record) {
   previous_error_ = record.error;
   state_ = Prepared{};
   actions_.emplace_back(LoadTokens{record.tokens, record.cached_token_count});
+  if (is_post() || content_.generation.choice_count == 1) return;
+  state_ = AwaitingSlots{};
+  actions_.emplace_back(AcquireSlots{});
+}
+
+void OwnershipMachine::Handle(SlotsAcquired /*event*/) {
+  if (IsIn<AwaitingSlots>()) state_ = Prepared{};
 }
 
 void OwnershipMachine::Handle(ClaimPermitted /*event*/) {

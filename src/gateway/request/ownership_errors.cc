@@ -21,7 +21,7 @@ ApiError MakeUnfollowableError() {
 ApiError MakeReplayQuotaError() {
   return {.http_status = 429,
           .message =
-              "generating the request's logprobs or choices again would exceed "
+              "generating the request's logprobs again would exceed "
               "max_streams or expert_calls_per_second",
           .code = "rate_limit_exceeded",
           .retryable = true};

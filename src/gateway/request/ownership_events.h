@@ -71,6 +71,8 @@ struct OutputChanged {
   bool is_complete = false;
 };
 
+struct SlotsAcquired {};
+
 struct GenerationFailed {
   ApiError error;
 };
@@ -114,10 +116,10 @@ struct SettlementReturned {
 using Event =
     std::variant<PostReceived, ResumeReceived, ClaimPermitted, GrantPermitted,
                  TokensWritten, TokensDelivered, OutputEnded, ResponseEnded,
-                 SettlementAbandoned, OutputChanged, GenerationFailed,
-                 RecordReturned, ClaimReturned, NoticeReceived, GrantReturned,
-                 GrantDelayElapsed, TenantUpdated, PositionCommitted,
-                 SettlementReturned>;
+                 SettlementAbandoned, OutputChanged, SlotsAcquired,
+                 GenerationFailed, RecordReturned, ClaimReturned,
+                 NoticeReceived, GrantReturned, GrantDelayElapsed,
+                 TenantUpdated, PositionCommitted, SettlementReturned>;
 
 }  // namespace ownership
 }  // namespace moeserve

@@ -55,7 +55,8 @@ const char* OwnershipMachine::GetStateName() const {
 OwnershipMachine::Phase OwnershipMachine::GetPhase() const {
   if (IsIn<Owning, Superseded, Rereading>())
     return can_start_response_ ? Phase::kReady : Phase::kPreparing;
-  if (IsIn<LookingUp, AwaitingAdmission>()) return Phase::kPreparing;
+  if (IsIn<LookingUp, AwaitingAdmission, AwaitingSlots>())
+    return Phase::kPreparing;
   if (IsIn<Prepared>()) return Phase::kPrepared;
   if (IsIn<Accepting, TakingOver>()) return Phase::kClaiming;
   return IsIn<Settled>() ? Phase::kSettled : Phase::kSettling;

@@ -80,6 +80,8 @@ class OwnershipMachine {
   bool is_recorded() const { return is_recorded_; }
   // Before Prepared, a resume has only its id.
   const RequestContent& content() const { return content_; }
+  const Tenant& tenant() const { return tenant_; }
+  bool is_post() const { return is_post_; }
   const IdempotencyKey& idempotency_key() const { return idempotency_key_; }
   int start_position() const { return start_position_; }
   // As last seen in the ledger.
@@ -89,6 +91,7 @@ class OwnershipMachine {
   // In ownership_claims.cc.
   void Handle(PostReceived event);
   void Handle(ResumeReceived event);
+  void Handle(SlotsAcquired event);
   void Handle(ClaimPermitted event);
   void Handle(const ClaimReturned& event);
   void StartNewRequest();
@@ -139,7 +142,6 @@ class OwnershipMachine {
   OpenOwnership* FindOpenOwnership();
   int GetPositionLimit() const;
   bool is_keyed() const { return !idempotency_key_.key.empty(); }
-  bool is_post() const { return is_post_; }
   bool is_body() const { return is_post() && !content_.options.stream; }
   bool is_before_start() const { return token_count_ < start_position_; }
 

@@ -12,7 +12,7 @@
 //
 //   LookingUp <--> AwaitingAdmission ---> Prepared <---> Accepting
 //       |                                  ^   |             |
-//       +----------------------------------+   v             v
+//       +-------> (AwaitingSlots) ---------+   v             v
 //                            Rereading <--- TakingOver ---> Owning
 //                                                            |
 //   Settled <--- Confirming <--- Settling <--- Superseded <--+
@@ -35,6 +35,11 @@ struct LookingUp {
 
 struct AwaitingAdmission {
   static constexpr char kName[] = "AwaitingAdmission";
+};
+
+// A resume, whose lookup has shown that it has several choices.
+struct AwaitingSlots {
+  static constexpr char kName[] = "AwaitingSlots";
 };
 
 // Waits for ClaimPermitted, so that the prompts of an array claim together.
@@ -87,9 +92,9 @@ struct Settled {
   static constexpr char kName[] = "Settled";
 };
 
-using State =
-    std::variant<LookingUp, AwaitingAdmission, Prepared, Accepting, TakingOver,
-                 Owning, Superseded, Rereading, Settling, Confirming, Settled>;
+using State = std::variant<LookingUp, AwaitingAdmission, AwaitingSlots,
+                           Prepared, Accepting, TakingOver, Owning, Superseded,
+                           Rereading, Settling, Confirming, Settled>;
 
 }  // namespace moeserve::ownership
 
