@@ -39,6 +39,7 @@ void WorkerPool::SetState(Worker& worker, State state, TimePoint now) const {
   spdlog::info("worker {} is {}", worker.machine, GetStateName(state));
   worker.state = state;
   worker.state_time = now;
+  worker.was_started = false;
   worker.deadline =
       now + (state == State::kDraining ? options_.drain_timeout
                                        : options_.operation_timeout);
@@ -63,6 +64,7 @@ void WorkerPool::Observe(const WorkerObservations& observations, bool is_leader,
     worker.observation =
         entry == observations.end() ? WorkerObservation() : entry->second;
     if (worker.observation.is_in_use) worker.use_time = now;
+    if (worker.observation.has_orchestrator) worker.orchestrator_time = now;
     if (!is_leader) {
       worker.operation = nullptr;
       if (worker.state == State::kServing && !worker.observation.is_complete())
@@ -101,8 +103,11 @@ void WorkerPool::AdvanceWorker(Worker& worker, TimePoint now) {
     case State::kStopped:
     case State::kStarting:
       if (observation.is_complete()) {
+        // The nodes of a machine that was only suspended are still cordoned.
         SetState(worker,
-                 observation.is_cordoned ? State::kDraining : State::kServing,
+                 observation.is_cordoned && !worker.was_started
+                     ? State::kDraining
+                     : State::kServing,
                  now);
       } else if (!result.ok()) {
         RecordFailure(worker, std::string(result.message()), now);
@@ -136,6 +141,7 @@ void WorkerPool::StartOperation(Worker& worker, WorkerAction action,
   const bool is_start = action == WorkerAction::kStart;
   ++(is_start ? start_count_ : stop_count_);
   SetState(worker, is_start ? State::kStarting : State::kStopping, now);
+  worker.was_started = is_start;
   worker.operation = nullptr;
   worker.operation = options_.provider(action, worker.machine);
 }
@@ -154,8 +160,13 @@ void WorkerPool::RecordFailure(Worker& worker, std::string_view reason,
       now);
 }
 
-bool WorkerPool::IsDrained(const Worker& worker, TimePoint now) {
-  return now >= std::min(worker.use_time + kDrainQuietTime, worker.deadline);
+bool WorkerPool::IsDrained(const Worker& worker, TimePoint now) const {
+  // The streams of an orchestrator may continue without its heartbeats.
+  const bool may_have_streams =
+      !worker.observation.has_orchestrator && worker.orchestrator_time &&
+      now < *worker.orchestrator_time + options_.operation_timeout;
+  return now >= worker.deadline ||
+         (!may_have_streams && now >= worker.use_time + kDrainQuietTime);
 }
 
 std::vector<WorkerPool::Worker*> WorkerPool::ListWorkers(

@@ -71,9 +71,12 @@ class WorkerPool {
     TimePoint deadline;            // Of the state.
     TimePoint use_time;            // When `observation` was last in use.
     TimePoint reconnect_deadline;  // Of its last disconnection.
+    // When `observation` last had the orchestrator.
+    std::optional<TimePoint> orchestrator_time;
     WorkerOperation operation;
-    bool was_lost = false;  // It disconnected while it served.
-    Duration backoff{};     // Zero unless the last operation failed.
+    bool was_started = false;  // Its state is due to a start command.
+    bool was_lost = false;     // It disconnected while it served.
+    Duration backoff{};        // Zero unless the last operation failed.
     TimePoint retry_time;
     std::string error;
   };
@@ -84,7 +87,7 @@ class WorkerPool {
   void AdvanceWorker(Worker& worker, TimePoint now);
   void StartOperation(Worker& worker, WorkerAction action, TimePoint now);
   void RecordFailure(Worker& worker, std::string_view reason, TimePoint now);
-  static bool IsDrained(const Worker& worker, TimePoint now);
+  bool IsDrained(const Worker& worker, TimePoint now) const;
   std::vector<Worker*> ListWorkers(std::initializer_list<State> states);
   void AddWorkers(int count, TimePoint now);
   void DrainWorkers(int count, TimePoint now);

@@ -102,6 +102,24 @@ TEST_F(WorkerPoolTest, StopsWorkerOnlyWhenItAdmitsNoSession) {
   EXPECT_THAT(RunPool(1s, 3), ElementsAre("stop c"));
 }
 
+TEST_F(WorkerPoolTest, DrainWaitsForASilentOrchestrator) {
+  StartDrain();
+  observations_["c"].has_orchestrator = observations_["c"].is_in_use = false;
+
+  EXPECT_THAT(RunPool(175s, 3), IsEmpty());
+  EXPECT_THAT(RunPool(10s, 3), ElementsAre("stop c"));
+}
+
+TEST_F(WorkerPoolTest, SuspendedWorkerServesAfterItsStart) {
+  EXPECT_THAT(RunPool(1s, 3), ElementsAre("start c"));
+  observations_["c"] = kServingWorker;
+  observations_["c"].is_cordoned = true;
+  observations_["c"].is_in_use = false;
+
+  EXPECT_THAT(RunPool(10s, 3), IsEmpty());
+  EXPECT_FALSE(pool_->ShouldCordon("c"));
+}
+
 TEST_F(WorkerPoolTest, StopsWorkerAtDrainTimeout) {
   StartDrain();
   observations_["c"].is_admitting = true;
