@@ -285,6 +285,19 @@ TEST_F(ArchiveTest, PageReadsFewOfManyRecentRequests) {
               testing::AllOf(testing::Ge(10), testing::Le(50)));
 }
 
+TEST_F(ArchiveTest, PageReadsNoRequestOfADominantTenant) {
+  ASSERT_OK(connection_->ExecuteScript(R"(
+    INSERT INTO requests
+      SELECT n, 1, n / 4, 0, 0, 1, 0, 0, 96, 1, 'completed', NULL, NULL, NULL, ''
+      FROM generate_series(1, 20000) AS n;
+    ANALYZE requests;
+    SELECT count(*) FROM list_newest_requests(2, NULL, 0, 10000, '', 10);
+    SELECT seq_tup_read + idx_tup_fetch AS row_count INTO reads
+      FROM pg_stat_xact_user_tables WHERE relname = 'requests')"));
+
+  EXPECT_LE(QueryInteger("SELECT row_count FROM reads"), 10);
+}
+
 TEST_F(ArchiveTest, RowsOfSchema11AreArchived) {
   ASSERT_OK_AND_ASSIGN(options_.url, postgres_->CreateDatabase());
   ASSERT_OK_AND_ASSIGN(auto old_connection,

@@ -15,11 +15,12 @@ BEGIN
             < (cursor_time, get_id_suffix(cursor_id)))
     SELECT * FROM (
       (SELECT * FROM requests
-       WHERE tenant_id = tenant AND (key IS NULL OR key_id = key)
+       -- With `=`, the index of all tenants' times would have this order too.
+       WHERE tenant_id = ANY (ARRAY[tenant]) AND (key IS NULL OR key_id = key)
          AND created_time BETWEEN period_start AND cursor_time
          AND (created_time, get_id_suffix(id))
              < (cursor_time, get_id_suffix(cursor_id))
-       ORDER BY created_time DESC, get_id_suffix(id) DESC LIMIT row_limit)
+       ORDER BY tenant_id DESC, created_time DESC, get_id_suffix(id) DESC LIMIT row_limit)
       UNION ALL
       (SELECT * FROM archived WHERE key IS NULL
        ORDER BY created_time DESC, get_id_suffix(id) DESC LIMIT row_limit)
