@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import resource
+import select
 import socket
 import ssl
 import urllib.parse
@@ -11,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.client import Response, Stream
+from harness.client import Client, Response, Stream
 from harness.files import generate_certificate
 from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY
 from harness.program import TIMEOUT_SECONDS, wait_until
@@ -98,6 +99,28 @@ def test_gateway_serves_at_its_open_file_limit(start_cluster):
             stream.close()
     wait_until(lambda: client.complete(SHORT_BODY).status == 200, "a free stream slot")
     assert cluster.get_pids("gateway") == [pid]
+
+
+def test_idle_clients_are_closed_when_other_descriptors_exceed_their_reserve(start_cluster):
+    cluster = start_cluster()
+    [gateway] = [process for process in cluster.read_description()["processes"]
+                 if process["role"] == "gateway"]
+    resource.prlimit(gateway["pid"], resource.RLIMIT_NOFILE, (256, 256))
+    with contextlib.ExitStack() as stack:
+        def open_idle_connection(client):
+            connection = stack.enter_context(connect(client))
+            connection.sendall(b"GET /none HTTP/1.1\r\nHost: a\r\n\r\n")
+            assert read_response(connection).status == 404
+            return connection
+
+        # These stand for the links of a large cluster.
+        links = [open_idle_connection(Client(gateway["metrics_url"].removesuffix("/metrics"), ""))
+                 for _ in range(60)]
+        for _ in range(300):
+            open_idle_connection(cluster.make_client())
+
+        # Their idle timeout has not freed the descriptors.
+        assert not select.select(links, [], [], 0)[0]
 
 
 @pytest.mark.sanitizer

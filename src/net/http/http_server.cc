@@ -36,14 +36,21 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(
       Listener::Listen(event_loop, endpoint,
                        std::bind_front(&HttpServer::Accept, server.get()),
                        GetClientTcpOptions()));
+  server->listener_->SetFileLimitHandler(
+      std::bind_front(&HttpServer::HandleFileLimit, server.get()));
   return server;
 }
 
 absl::StatusOr<std::shared_ptr<Listener>> HttpServer::BindSharedPort(
     boost::asio::io_context& event_loop, const Endpoint& endpoint) {
-  return Listener::Bind(event_loop, endpoint,
-                        std::bind_front(&HttpServer::Accept, this),
-                        GetClientTcpOptions(), /*is_port_shared=*/true);
+  ASSIGN_OR_RETURN(
+      auto listener,
+      Listener::Bind(event_loop, endpoint,
+                     std::bind_front(&HttpServer::Accept, this),
+                     GetClientTcpOptions(), /*is_port_shared=*/true));
+  listener->SetFileLimitHandler(
+      std::bind_front(&HttpServer::HandleFileLimit, this));
+  return listener;
 }
 
 HttpServer::HttpServer(boost::asio::io_context& event_loop,
@@ -85,10 +92,19 @@ void HttpServer::UpdateConnectionLimit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   const size_t reserve = std::clamp<size_t>(limit.rlim_cur / 8, 64, 1000);
+  if (2 * connections_.size() < measured_connection_limit_)
+    measured_connection_limit_.reset();
   connection_limit_ =
-      std::min(limits_.max_connection_count,
-               std::max<size_t>(limit.rlim_cur, reserve + 1) - reserve);
+      std::min({limits_.max_connection_count,
+                measured_connection_limit_.value_or(SIZE_MAX),
+                std::max<size_t>(limit.rlim_cur, reserve + 1) - reserve});
   EvictConnections(connection_limit_);
+}
+
+void HttpServer::HandleFileLimit() {
+  const size_t count = connections_.size();
+  measured_connection_limit_ = std::max<size_t>(count * 15 / 16, 1);
+  UpdateConnectionLimit();
 }
 
 bool HttpServer::EvictConnections(size_t connection_count) {

@@ -5,6 +5,7 @@
 #include <boost/intrusive/list.hpp>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -68,6 +69,7 @@ class HttpServer {
 
   void Accept(boost::asio::ip::tcp::socket socket);
   void UpdateConnectionLimit();
+  void HandleFileLimit();
   // Returns false if more than `connection_count` connections remain.
   bool EvictConnections(size_t connection_count);
   void AddBufferedBytes(ptrdiff_t byte_count);
@@ -87,6 +89,8 @@ class HttpServer {
                          boost::intrusive::constant_time_size<false>>
       evictable_connections_;
   size_t connection_limit_ = 0;
+  // Set while the other descriptors of the process exceed their reserve.
+  std::optional<size_t> measured_connection_limit_;
   size_t buffered_byte_count_ = 0;
   boost::asio::steady_timer eviction_timer_;
   bool is_eviction_scheduled_ = false;

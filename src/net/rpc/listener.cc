@@ -131,6 +131,8 @@ void Listener::AcceptNext() {
         if (!self->is_open()) return;
         if (!error) return self->AcceptNext();
         spdlog::warn("cannot accept a connection: {}", error.message());
+        if (error == boost::asio::error::no_descriptors && self->on_file_limit_)
+          self->on_file_limit_();
         self->retry_timer_.expires_after(kAcceptRetryDelay);
         self->retry_timer_.async_wait([weak_self](auto /*error*/) {
           if (const auto listener = weak_self.lock()) listener->AcceptNext();

@@ -54,6 +54,11 @@ class Listener : public std::enable_shared_from_this<Listener> {
   // Idempotent.
   void StartClose();
 
+  // `handler` runs when an accept fails at the process's open-file limit.
+  void SetFileLimitHandler(std::function<void()> handler) {
+    on_file_limit_ = std::move(handler);
+  }
+
   bool is_open() const { return acceptor_.is_open(); }
   uint16_t GetPort() const { return acceptor_.local_endpoint().port(); }
 
@@ -66,6 +71,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
   boost::asio::steady_timer retry_timer_;
   std::optional<boost::asio::steady_timer> close_timer_;
   AcceptHandler on_accept_;
+  std::function<void()> on_file_limit_;  // May be empty.
 };
 
 }  // namespace moeserve
