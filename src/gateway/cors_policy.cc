@@ -8,9 +8,12 @@ namespace moeserve {
 
 bool CorsPolicy::IsAllowed(const HttpRequest& request) const {
   const std::string origin(request.GetHeader("origin"));
+  const std::string_view path =
+      std::string_view(request.target).substr(0, request.target.find('?'));
   return !origin.empty() &&
-         (request.target.starts_with("/v1/") || request.target == "/tokenize" ||
-          request.target == "/detokenize" || request.target == "/health") &&
+         (path.starts_with("/v1/") || path == "/tokenize" ||
+          path == "/detokenize" || path == "/tokenizer_info" ||
+          path == "/health") &&
          std::ranges::any_of(origins_, [&](const std::string& allowed) {
            return allowed == "*" || absl::EqualsIgnoreCase(allowed, origin) ||
                   absl::EqualsIgnoreCase(allowed, origin + "/");

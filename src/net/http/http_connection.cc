@@ -223,6 +223,8 @@ void HttpConnection::FinishResponse() {
 void HttpConnection::Refuse(int status, const std::string& message) {
   is_keep_alive_ = false;
   is_head_request_ = false;
+  if (server_.handlers_.make_common_headers)
+    common_headers_ = server_.handlers_.make_common_headers(reader_.GetHead());
   reader_.Reset();
   SendResponse(server_.handlers_.make_error_response(status, message));
   FinishResponse();

@@ -34,24 +34,29 @@ struct RequestReader::Parser : http::request_parser<http::string_body> {
   // Copied at the end of the head, because Beast merges trailers into it.
   std::optional<Complete> head;
 
-  void CopyHead() {
+  Complete CopyHead() const {
     const auto& message = get();
-    head = {.request = {.method = message.method_string(),
-                        .target = message.target()},
-            .supports_chunks = message.version() >= 11,
-            .is_keep_alive = message.keep_alive()};
+    Complete result = {.request = {.method = message.method_string(),
+                                   .target = message.target()},
+                       .supports_chunks = message.version() >= 11,
+                       .is_keep_alive = message.keep_alive()};
     for (const auto& field : message) {
       absl::AsciiStrToLower(
-          &head->request.headers
+          &result.request.headers
                .emplace_back(field.name_string(), field.value())
                .first);
     }
+    return result;
   }
 };
 
 RequestReader::RequestReader(const HttpLimits& limits) : limits_(limits) {}
 
 RequestReader::~RequestReader() = default;
+
+HttpRequest RequestReader::GetHead() const {
+  return parser_ ? parser_->CopyHead().request : HttpRequest();
+}
 
 void RequestReader::Reset() {
   std::string().swap(input_);
@@ -96,7 +101,8 @@ RequestReader::Result RequestReader::ParseInput() {
     }
     rest.remove_prefix(size);
     parsed_size_ += size;
-    if (parser_->is_header_done() && !parser_->head) parser_->CopyHead();
+    if (parser_->is_header_done() && !parser_->head)
+      parser_->head = parser_->CopyHead();
   }
   input_.erase(0, input_.size() - rest.size());
 

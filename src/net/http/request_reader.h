@@ -40,6 +40,9 @@ class RequestReader {
   // Consumes appended bytes, up to the end of the next request.
   Result Parse();
 
+  // Returns what has been parsed of an incomplete or invalid request's head.
+  HttpRequest GetHead() const;
+
   // Discards all bytes.
   void Reset();
 
