@@ -55,6 +55,8 @@ ChoiceGenerator::ChoiceGenerator(RequestContext& context,
   // A choice that waits for the others is not stalled.
   if (choices_.size() > 1 && !task_.group.generated_token_count)
     task_.group.generated_token_count = std::make_shared<size_t>();
+  if (choices_.size() > 1) task_.choices = &group_;
+  task_.fork_count = request.is_prompt_only ? 0 : request.choice_count - 1;
   task_.client_token_count /= request.choice_count;
   bool needs_scoring = !options.is_chat;  // A chat has them only once.
   for (int index = 0; index < request.choice_count; ++index) {
@@ -71,9 +73,8 @@ ChoiceGenerator::ChoiceGenerator(RequestContext& context,
     if (!(index > 0 ? *choice.request : request).needs_model()) {
       choice.tokens.push_back({.token = request.prompt.back()});
       choice.is_complete = true;
-    } else if (first_choice_ == nullptr) {
-      first_choice_ = &choice;
-      StartChoice(choice, /*fork_source=*/nullptr);
+    } else {
+      StartChoice(choice);
     }
   }
   if (first_choice_ == nullptr) ScheduleStepWithoutModel();
@@ -81,14 +82,16 @@ ChoiceGenerator::ChoiceGenerator(RequestContext& context,
 
 ChoiceGenerator::~ChoiceGenerator() = default;
 
-void ChoiceGenerator::StartChoice(Choice& choice,
-                                  const Generation* fork_source) {
+void ChoiceGenerator::StartChoice(Choice& choice) {
   Generation::Task task = task_;
   task.request_id = MakeChoiceId(task.request_id, &choice - choices_.data());
   if (choice.request) task.request = &*choice.request;
   task.known_tokens = std::move(choice.known_tokens);
-  task.is_recovery |= fork_source != nullptr;
-  task.fork_source = fork_source;
+  if (first_choice_ == nullptr) {
+    first_choice_ = &choice;
+  } else if (task.known_tokens.empty()) {
+    task.reason = wire::START_REASON_CHOICE;
+  }
   choice.generation.emplace(context_.orchestrators, context_.generation_options,
                             std::move(task), choice);
 }
@@ -97,12 +100,6 @@ void ChoiceGenerator::HandleToken(Choice& choice, SampledToken token,
                                   bool is_last) {
   choice.tokens.push_back(std::move(token));
   choice.is_complete = is_last;
-  if (!std::exchange(has_forked_, true)) {
-    for (Choice& other : choices_) {
-      if (!other.is_complete && !other.generation)
-        StartChoice(other, &*choice.generation);
-    }
-  }
   ReleaseTokens();
 }
 
@@ -128,7 +125,10 @@ void ChoiceGenerator::ScheduleStepWithoutModel() {
   timer_ = std::make_shared<Timer>(context_.event_loop, Duration::zero());
   timer_->async_wait([this, timer = std::weak_ptr(timer_)](auto /*error*/) {
     if (timer.expired()) return;
-    if (std::exchange(task_.is_recovery, true)) return ReleaseTokens();
+    if (std::exchange(task_.reason, wire::START_REASON_RECOVERY) !=
+        wire::START_REASON_NEW) {
+      return ReleaseTokens();
+    }
     ScheduleStepWithoutModel();
     observer_.HandleAdmission(/*cached_token_count=*/0);
   });

@@ -14,8 +14,7 @@
 namespace moeserve {
 
 // Produces the positions of a request in their ChoiceOrder, from a Generation
-// for each choice. The first unfinished choice computes the prompt, and after
-// its first token the others fork from it. Destroying it stops the work.
+// for each choice, which form a ChoiceGroup. Destroying it stops the work.
 class ChoiceGenerator {
  public:
   // As Generation::Observer. Only the first choice reports its admissions.
@@ -48,7 +47,7 @@ class ChoiceGenerator {
  private:
   struct Choice;
 
-  void StartChoice(Choice& choice, const Generation* fork_source);
+  void StartChoice(Choice& choice);
   void HandleToken(Choice& choice, SampledToken token, bool is_last);
   void ReleaseTokens();
   void ScheduleStepWithoutModel();
@@ -57,11 +56,11 @@ class ChoiceGenerator {
   Generation::Task task_;  // Without its known tokens.
   Observer& observer_;
   ChoiceOrder order_;
+  ChoiceGroup group_;
   std::vector<Choice> choices_;
   std::vector<uint8_t> choice_indices_;   // By position.
   const Choice* first_choice_ = nullptr;  // That this generator has started.
-  bool has_forked_ = false;
-  std::shared_ptr<Timer> timer_;  // Shared as in Generation.
+  std::shared_ptr<Timer> timer_;          // Shared as in Generation.
 };
 
 }  // namespace moeserve

@@ -67,7 +67,7 @@ void TokenSource::StartNew(TimePoint arrival_time) {
   cached_token_count_.reset();
   ReserveQuota();
   last_event_time_ = arrival_time;
-  StartGeneration(/*is_recovery=*/false);
+  StartGeneration(wire::START_REASON_NEW);
 }
 
 void TokenSource::LoadRecordedTokens(std::span<const TokenId> recorded_tokens,
@@ -121,10 +121,10 @@ void TokenSource::Pause() {
 void TokenSource::Continue() {
   if (generation_ || is_complete_ || !quota_ || !failure_.ok()) return;
   last_event_time_.reset();
-  StartGeneration(/*is_recovery=*/true);
+  StartGeneration(wire::START_REASON_RECOVERY);
 }
 
-void TokenSource::StartGeneration(bool is_recovery) {
+void TokenSource::StartGeneration(wire::StartReason reason) {
   SetGenerating(true);
   generation_.emplace(
       context_, content_.options,
@@ -134,14 +134,15 @@ void TokenSource::StartGeneration(bool is_recovery) {
           .tenant_weight = tenant_weight_,
           .request = &content_.generation,
           .known_tokens = tokens_,
-          .is_recovery = is_recovery,
+          .reason = reason,
           .client_token_count = start_position_,
           .is_tenant_flooding =
               context_.quotas.IsFlooding(tenant_id_, Clock::now()),
           .group = group_,
-          .publication_time = content_.options.stream && !is_recovery
-                                  ? wire::PUBLICATION_TIME_EVERY_TOKEN
-                                  : wire::PUBLICATION_TIME_LAST_TOKEN},
+          .publication_time =
+              content_.options.stream && reason == wire::START_REASON_NEW
+                  ? wire::PUBLICATION_TIME_EVERY_TOKEN
+                  : wire::PUBLICATION_TIME_LAST_TOKEN},
       static_cast<ChoiceGenerator::Observer&>(*this));
 }
 

@@ -89,7 +89,7 @@ class TokenSource : private ChoiceGenerator::Observer {
   const absl::Status& failure() const { return failure_; }
 
  private:
-  void StartGeneration(bool is_recovery);
+  void StartGeneration(wire::StartReason reason);
   void SetGenerating(bool is_generating);
   int64_t CountPrefillCalls(int cached_token_count) const;
   int64_t EstimateDecodeCalls() const;

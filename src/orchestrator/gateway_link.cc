@@ -198,7 +198,7 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
     return absl::InvalidArgumentError(
         fmt::format("session_id {} is in use", start.session_id()));
   }
-  if (start.is_recovery() &&
+  if (start.reason() != wire::START_REASON_NEW &&
       connection_->GetQueuedByteCount() > kMaxRecoveryBacklogBytes) {
     return absl::UnavailableError("the gateway has too many unread tokens");
   }
@@ -210,7 +210,7 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
       .generation = std::move(generation),
       .known_tokens = {start.known_tokens().begin(),
                        start.known_tokens().end()},
-      .is_recovery = start.is_recovery(),
+      .reason = start.reason(),
       .has_alternative = start.has_alternative(),
       .wait_time = FromSeconds(start.wait_seconds()),
       .unpaced_token_count = start.unpaced_token_count(),
@@ -220,7 +220,8 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
       .tenant_stream_fraction = start.tenant_stream_fraction(),
       .publication_time = start.publication_time(),
       .prefix_source = start.prefix_source(),
-      .is_fork = start.is_fork() && start.is_recovery()};
+      .is_fork = start.is_fork() && start.reason() != wire::START_REASON_NEW,
+      .fork_count = start.fork_count()};
   if (auto session =
           dependencies_.detached_sessions.Take(start.request_id(), request)) {
     return session;

@@ -96,7 +96,8 @@ TEST_F(GatewayLinkTest, DetachedSessionContinuesOnlyARequestWithItsOutput) {
     return is_taken;
   };
 
-  EXPECT_TRUE(can_take([](auto& request) { request.is_recovery = true; }));
+  EXPECT_TRUE(can_take(
+      [](auto& request) { request.reason = wire::START_REASON_RECOVERY; }));
   EXPECT_FALSE(can_take([](auto& request) { ++request.tenant; }));
   EXPECT_FALSE(can_take([](auto& request) { ++request.known_tokens[0]; }));
   EXPECT_FALSE(can_take([](auto& request) { ++request.generation.prompt[1]; }));
@@ -202,7 +203,7 @@ TEST_F(GatewayLinkTest, DetachedReplaySendsItsKnownTokensUnlessItHasLogprobs) {
                             .sampling = {.top_logprob_count = logprob_count},
                             .ignore_eos = true},
              .known_tokens = {900, 901},
-             .is_recovery = true}));
+             .reason = wire::START_REASON_RECOVERY}));
     std::vector<TokenId> tokens;
     const Session::Receiver receiver{
         .on_admission = [](int /*cached_token_count*/) {},
@@ -246,7 +247,7 @@ TEST_F(GatewayLinkTest, ReattachesInBoundedFramesAsFastAsTheGatewayReads) {
     ASSERT_TRUE(detached_sessions_.Add(std::move(session), Clock::now()));
     start.set_session_id(commands.commands_size());
     start.set_request_id(request_id);
-    start.set_is_recovery(true);
+    start.set_reason(wire::START_REASON_RECOVERY);
   }
   const auto connection = std::make_shared<FakeConnection>();
   const auto link = std::make_shared<GatewayLink>(

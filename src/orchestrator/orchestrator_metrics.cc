@@ -48,7 +48,7 @@ OrchestratorMetrics::OrchestratorMetrics(prometheus::Registry& registry)
                      "Fetches of KV pages that ended in an error.")),
       admitted_sessions_(AddCounter(registry,
                                     "orchestrator_admitted_sessions_total",
-                                    "Sessions admitted.")),
+                                    "First sessions of new prompts admitted.")),
       refused_sessions_(AddCounter(registry,
                                    "orchestrator_refused_sessions_total",
                                    "Sessions refused for overload.")),

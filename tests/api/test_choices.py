@@ -1,6 +1,7 @@
 """`n`: the choices of a request share one prefill, one record and one sequence of positions."""
 
 import contextlib
+import re
 
 import pytest
 
@@ -188,3 +189,36 @@ def test_choices_survive_the_loss_of_an_orchestrator_and_a_gateway(start_cluster
                          run_separately(cluster, body))
     assert resumed.usage["expert_calls"] == count_expert_calls(
         resumed.usage["prompt_tokens"], 0, 240)
+
+
+def read_orchestrator_counter(cluster, name):
+    [orchestrator] = cluster.get_processes("orchestrator")
+    metrics = cluster.fetch_metrics(orchestrator)
+    return float(re.search(rf"^moeserve_orchestrator_{name} (\S+)", metrics, re.MULTILINE)[1])
+
+
+def test_choices_count_as_one_admitted_request(start_cluster):
+    """The autoscaler compares that count with the offered requests."""
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+
+    cluster.make_client().complete(SHORT_BODY | {"n": 4}).parse_json()
+
+    wait_until(lambda: read_orchestrator_counter(cluster, "generated_tokens_total") == 8,
+               "the counters")
+    assert read_orchestrator_counter(cluster, "admitted_sessions_total") == 1
+
+
+def test_choices_share_one_prefill_after_the_loss_of_their_orchestrator(start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS,
+                            expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.002"])
+    prompt_length = 1000
+    body = BODY | {"prompt": [900] * prompt_length, "max_tokens": 60, "stop": None,
+                   "ignore_eos": True}
+    stream = cluster.make_client().open_stream(body).read_tokens(8)
+
+    kill_processes(cluster.get_pids("orchestrator"))
+    stream.read_to_end()
+
+    assert_choices_match(join_choices(stream.events), run_separately(cluster, body))
+    prefilled_count = read_orchestrator_counter(cluster, "prefilled_tokens_total")
+    assert prompt_length < prefilled_count < 2 * prompt_length

@@ -26,6 +26,8 @@ constexpr int kUnpacedMigrationTokenCount = 20;
 // The wait of a stopped session for its settlement. A cancel must free the KV
 // memory within 1 s, also in a ledger outage.
 constexpr Duration kStoppedSessionLifetime = std::chrono::milliseconds(600);
+// A finished session keeps its KV pages for longer than this.
+constexpr Duration kMaxForkSourceAge = std::chrono::seconds(1);
 constexpr const char* kStallMessage =
     "no token was generated within the stall timeout";
 
@@ -40,11 +42,9 @@ Generation::Generation(OrchestratorPool& pool, const GenerationOptions& options,
       prefix_key_(ComputePrefixKey(task_.tenant_id, task_.request->prompt)),
       recovery_deadline_(Clock::now() + options.recovery_timeout),
       stall_deadline_(Clock::now() + options.stall_timeout) {
-  if (!task_.is_recovery) {
-    pool_.RecordOfferedPrompt(task_.request->prompt.size());
-  }
+  if (is_new()) pool_.RecordOfferedPrompt(task_.request->prompt.size());
+  if (task_.choices != nullptr) task_.choices->generations.push_back(this);
   StartSession();
-  task_.fork_source = nullptr;
 }
 
 int Generation::GetReplayTokenCount() const {
@@ -54,6 +54,47 @@ int Generation::GetReplayTokenCount() const {
 bool Generation::CanMove() const {
   return !is_finished_ &&
          (!is_admitted_ || task_.known_tokens.size() > admission_position_);
+}
+
+bool Generation::HasComputedPrompt() const {
+  return link_ != nullptr && is_admitted_ && has_kv_memory_ &&
+         task_.known_tokens.size() > admission_position_ &&
+         (!is_finished_ || Clock::now() < last_token_time_ + kMaxForkSourceAge);
+}
+
+OrchestratorLink* Generation::FindForkLink(
+    std::span<const std::string> excluded_addresses) const {
+  if (task_.choices == nullptr) return nullptr;
+  for (const Generation* other : task_.choices->generations) {
+    if (!other->HasComputedPrompt()) continue;
+    OrchestratorLink& link = *other->link_;
+    if (link.IsAvailable(Clock::now()) &&
+        std::ranges::count(excluded_addresses, link.address()) == 0 &&
+        !(link.LacksMemory(GetReplayTokenCount()) &&
+          pool_.HasFreeMemory(GetReplayTokenCount(), {&link.address(), 1}))) {
+      return &link;
+    }
+  }
+  return nullptr;
+}
+
+void Generation::StartWaitingChoices() {
+  task_.choices->leader = nullptr;
+  for (Generation* other : task_.choices->generations) {
+    if (!other->is_waiting_for_leader_) continue;
+    other->tried_addresses_.clear();
+    other->recovery_deadline_ = Clock::now() + options_.recovery_timeout;
+    other->StartSession();
+  }
+}
+
+bool Generation::IsOtherChoiceMigrating() const {
+  return task_.choices != nullptr &&
+         std::ranges::any_of(task_.choices->generations, [](const auto* other) {
+           return other->migration_ &&
+                  other->migration_->cause() == SessionMoveCause::kVerySlow &&
+                  !other->migration_->HasFailed(Clock::now());
+         });
 }
 
 RoutingRequest Generation::MakeRoutingRequest() const {
@@ -66,7 +107,7 @@ RoutingRequest Generation::MakeRoutingRequest() const {
                              : std::vector<PageHash>(),
           .signature =
               pool_.signatures().PredictSignature(task_.tenant_id, prefix_key_),
-          .is_recovery = task_.is_recovery,
+          .is_recovery = task_.reason == wire::START_REASON_RECOVERY,
           .is_redirected =
               !tried_addresses_.empty() && pool_.HasCapacity(tried_addresses_),
           .may_move_prefix = may_move_prefix_,
@@ -75,13 +116,6 @@ RoutingRequest Generation::MakeRoutingRequest() const {
 
 OrchestratorLink* Generation::SelectLink(const RoutingRequest& request) {
   if (tried_addresses_.size() >= kMaxAttemptCount) return nullptr;
-  if (task_.is_recovery) {
-    if (OrchestratorLink* link = pool_.TakeDetachedSession(
-            task_.request_id, task_.known_tokens.size())) {
-      return link;
-    }
-  }
-  if (task_.fork_source != nullptr) return task_.fork_source->link_;
   return pool_.SelectLink(request, tried_addresses_);
 }
 
@@ -94,8 +128,8 @@ wire::StartSession Generation::MakeStartCommand() const {
   *command.mutable_request() = ConvertToWire(*task_.request);
   command.mutable_known_tokens()->Add(task_.known_tokens.begin(),
                                       task_.known_tokens.end());
-  command.set_is_recovery(task_.is_recovery);
-  command.set_is_fork(task_.fork_source != nullptr);
+  command.set_reason(task_.reason);
+  if (is_new()) command.set_fork_count(task_.fork_count);
   command.set_wait_seconds(ToSeconds(Clock::now() - last_token_time_));
   command.set_group_id(task_.group.id);
   command.set_group_token_count(task_.group.token_count);
@@ -118,10 +152,29 @@ void Generation::StartSession() {
     if (!tried_addresses_.empty()) tried_addresses_.pop_back();
   }
   const Duration remaining_time = GetRecoveryDeadline() - Clock::now();
+  link_ = is_new() ? nullptr
+                   : pool_.TakeDetachedSession(task_.request_id,
+                                               task_.known_tokens.size());
+  // A session that has pages elsewhere does not compute the prompt.
+  const bool needs_prompt = link_ == nullptr && moved_session_address_.empty();
+  if (needs_prompt) link_ = FindForkLink(tried_addresses_);
+  const bool is_fork = needs_prompt && link_ != nullptr;
+  is_waiting_for_leader_ = false;
+  if (task_.choices != nullptr && !is_fork) {
+    const Generation*& leader = task_.choices->leader;
+    // A recovery must not wait for a choice that waits for capacity.
+    if (leader == nullptr ||
+        (task_.reason == wire::START_REASON_RECOVERY &&
+         leader->task_.reason == wire::START_REASON_CHOICE)) {
+      leader = this;
+    }
+    is_waiting_for_leader_ = needs_prompt && leader != this;
+    if (is_waiting_for_leader_) return timer_.reset();
+  }
   RoutingRequest routing_request = MakeRoutingRequest();
-  link_ = SelectLink(routing_request);
+  if (link_ == nullptr) link_ = SelectLink(routing_request);
   if (link_ == nullptr) {
-    if (task_.is_recovery && remaining_time > Duration::zero()) {
+    if (!is_new() && remaining_time > Duration::zero()) {
       tried_addresses_.clear();
       return Schedule(kRecoveryRetryDelay, [this] { StartSession(); });
     }
@@ -132,13 +185,13 @@ void Generation::StartSession() {
             : "the service is overloaded: " + refusal_reason_);
   }
   wire::StartSession command = MakeStartCommand();
+  command.set_is_fork(is_fork);
   if (!moved_session_address_.empty()) {
     command.set_prefix_source(moved_session_address_);
   } else if (const OrchestratorLink* source =
                  pool_.FindPrefixSource(routing_request, *link_)) {
     command.set_prefix_source(source->address());
-    if (!task_.is_recovery &&
-        std::exchange(routing_request.may_move_prefix, false) &&
+    if (is_new() && std::exchange(routing_request.may_move_prefix, false) &&
         SelectLink(routing_request) != link_) {
       moved_prefix_token_count_ =
           std::min(source->CountCachedTokens(routing_request),
@@ -150,7 +203,7 @@ void Generation::StartSession() {
                               pool_.HasCapacity(tried_addresses_));
   session_id_ = link_->StartSession(std::move(command), routing_request, *this);
   // The orchestrator limits the wait of a new request, except within an array.
-  if (!task_.is_recovery) return ScheduleStallCheck();
+  if (is_new()) return ScheduleStallCheck();
   replay_start_time_ = Clock::now();
   ScheduleRecoveryCheck(GetProgressCount());
 }
@@ -211,10 +264,17 @@ void Generation::StartMigration(StreamPace::Risk risk) {
   RoutingRequest request = MakeRoutingRequest();
   request.is_recovery = false;
   request.is_redirected |= is_urgent;
-  OrchestratorLink* link = pool_.SelectFasterLink(request, *link_);
+  OrchestratorLink* link =
+      is_urgent ? FindForkLink({&link_->address(), 1}) : nullptr;
+  const bool is_fork = link != nullptr && link->load().min_gap_fraction() < 1;
+  if (!is_fork) {
+    if (is_urgent && IsOtherChoiceMigrating()) return;
+    link = pool_.SelectFasterLink(request, *link_);
+  }
   if (link == nullptr) return;
   wire::StartSession command = MakeStartCommand();
-  command.set_is_recovery(false);
+  command.set_reason(wire::START_REASON_MIGRATION);
+  command.set_is_fork(is_fork);
   command.set_has_alternative(true);
   command.clear_group_id();
   if (!is_urgent && link_->CanSendPages(Clock::now()))
@@ -256,6 +316,7 @@ int Generation::CountBilledPages(int billed_token_count) const {
 void Generation::Stop() {
   if (std::exchange(is_finished_, true)) return;
   is_stopped_ = true;
+  is_waiting_for_leader_ = false;
   migration_.reset();
   timer_.reset();
   if (link_ == nullptr || !is_admitted_ ||
@@ -284,6 +345,8 @@ void Generation::HandleAdmission(int cached_token_count) {
   }
   moved_prefix_token_count_ = 0;
   is_admitted_ = true;
+  has_kv_memory_ = cached_token_count >= 0;
+  is_waiting_for_leader_ = false;
   admission_position_ = task_.known_tokens.size();
   moved_session_address_.clear();
   published_page_count_ = 0;
@@ -294,8 +357,9 @@ void Generation::HandleAdmission(int cached_token_count) {
   if (std::exchange(admission_token_count_, token_count) != token_count)
     stall_deadline_ = Clock::now() + options_.stall_timeout;
   ScheduleStallCheck();
-  if (std::exchange(task_.is_recovery, true)) {
-    if (cached_token_count < 0) return;  // The replay follows.
+  if (std::exchange(task_.reason, wire::START_REASON_RECOVERY) !=
+      wire::START_REASON_NEW) {
+    if (!has_kv_memory_) return;  // The replay follows.
     return observer_.HandleReplayAdmission(
         std::clamp(cached_token_count, 0, GetReplayTokenCount() - 1));
   }
@@ -339,6 +403,9 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
   is_finished_ = token.finish_reason() != wire::FINISH_REASON_NONE;
   if (is_finished_) timer_.reset();
   RecordTokenTime();
+  if (task_.choices != nullptr && task_.choices->leader == this &&
+      has_kv_memory_)
+    StartWaitingChoices();
   observer_.HandleToken(std::move(sampled_token), is_finished_);
   return absl::OkStatus();
 }
@@ -425,9 +492,14 @@ TimePoint Generation::GetRecoveryDeadline() const {
 }
 
 bool Generation::ShouldMoveReplay() const {
-  return (link_->LacksMemory(GetReplayTokenCount()) ||
-          Clock::now() >= replay_start_time_ + kMaxReplayWaitTime) &&
-         pool_.HasFreeMemory(GetReplayTokenCount(), {&link_->address(), 1});
+  const std::span<const std::string> own_address(&link_->address(), 1);
+  // A new choice would wait on any other full orchestrator too.
+  const bool has_waited_too_long =
+      Clock::now() >= replay_start_time_ + kMaxReplayWaitTime &&
+      (task_.reason != wire::START_REASON_CHOICE ||
+       pool_.HasCapacity(own_address));
+  return (link_->LacksMemory(GetReplayTokenCount()) || has_waited_too_long) &&
+         pool_.HasFreeMemory(GetReplayTokenCount(), own_address);
 }
 
 void Generation::ScheduleRecoveryCheck(size_t token_count) {

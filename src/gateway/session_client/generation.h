@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,16 @@ struct PromptGroup {
   std::shared_ptr<size_t> generated_token_count;
 };
 
+class Generation;
+
+// The generations of the choices of one prompt, which must be stopped and
+// destroyed together. Whenever they need new sessions, one computes the prompt,
+// and the others fork from it after its first token.
+struct ChoiceGroup {
+  std::vector<Generation*> generations;
+  const Generation* leader = nullptr;  // While it computes the prompt.
+};
+
 // Produces the tokens of one prompt, each exactly once and in order, from as
 // many sessions as it takes. Destroying it stops the work.
 class Generation : private SessionObserver {
@@ -42,7 +53,7 @@ class Generation : private SessionObserver {
   class Observer {
    public:
     virtual ~Observer() = default;
-    // Runs once, before the first token, unless the task is a recovery.
+    // Runs once, before the first token, if the task is a new request.
     virtual void HandleAdmission(int cached_token_count) = 0;
     // Runs for every other admission. Must not destroy the generation.
     virtual void HandleReplayAdmission(int /*cached_token_count*/) {}
@@ -59,16 +70,14 @@ class Generation : private SessionObserver {
     const GenerationRequest* request = nullptr;  // Outlives the generation.
     // Output tokens that need not be generated. Without the last token.
     std::vector<TokenId> known_tokens;
-    // The request was accepted earlier, so it waits instead of being refused.
-    bool is_recovery = false;
+    wire::StartReason reason = wire::START_REASON_NEW;  // Not a migration.
     // The client already has this many tokens, which may exceed the known ones.
     int client_token_count = 0;
     bool is_tenant_flooding = false;  // As in wire::StartSession.
     PromptGroup group;
     wire::PublicationTime publication_time{};
-    // Optional, for a recovery. Another choice that has computed the prompt. It
-    // need not outlive the constructor.
-    const Generation* fork_source = nullptr;
+    int fork_count = 0;              // As in wire::StartSession.
+    ChoiceGroup* choices = nullptr;  // Optional. Outlives the generation.
   };
 
   // `pool`, `options` and `observer` must outlive the generation.
@@ -99,6 +108,13 @@ class Generation : private SessionObserver {
   bool IsScoringPrompt() const {
     return task_.request->prompt_logprob_count && task_.known_tokens.empty();
   }
+  bool is_new() const { return task_.reason == wire::START_REASON_NEW; }
+  bool HasComputedPrompt() const;
+  // Returns the usable link of another choice that has computed the prompt.
+  OrchestratorLink* FindForkLink(
+      std::span<const std::string> excluded_addresses) const;
+  void StartWaitingChoices();
+  bool IsOtherChoiceMigrating() const;
   RoutingRequest MakeRoutingRequest() const;
   OrchestratorLink* SelectLink(const RoutingRequest& request);
   wire::StartSession MakeStartCommand() const;
@@ -133,7 +149,7 @@ class Generation : private SessionObserver {
 
   OrchestratorPool& pool_;
   const GenerationOptions& options_;
-  Task task_;  // `known_tokens` grows; `is_recovery` is set by the admission.
+  Task task_;  // `known_tokens` grows; the admission sets `reason`.
   Observer& observer_;
   const uint64_t prefix_key_;
   const TenantStreams::Entry stream_entry_{pool_.tenant_streams(),
@@ -143,6 +159,8 @@ class Generation : private SessionObserver {
   uint64_t session_id_ = 0;
   bool is_admitted_ = false;       // The current session.
   size_t admission_position_ = 0;  // Its count of known tokens.
+  bool has_kv_memory_ = false;     // False if it only sends its kept tokens.
+  bool is_waiting_for_leader_ = false;  // Without a session and a timer.
   // The orchestrator that keeps the pages of the last admitted session.
   std::string moved_session_address_;
   // The tokens that the current session must fetch, if it left its cached

@@ -151,7 +151,7 @@ TEST_F(GenerationTest, WaitsForNewOrchestratorAndReplaysKnownTokens) {
   const auto second = fleet_.AddOrchestrator();
 
   WaitForTokens(kMaxTokens);
-  EXPECT_TRUE(second->starts.at(0).is_recovery());
+  EXPECT_EQ(second->starts.at(0).reason(), wire::START_REASON_RECOVERY);
   EXPECT_EQ(second->starts.at(0).known_tokens_size(), 4);
   EXPECT_THAT(admissions_, testing::ElementsAre(2));
 }
@@ -307,7 +307,7 @@ TEST_F(GenerationTest, ReplaysPreemptedSession) {
   first_->SetTokenLimit(kMaxTokens);
 
   WaitForTokens(kMaxTokens);
-  EXPECT_TRUE(first_->starts.at(1).is_recovery());
+  EXPECT_EQ(first_->starts.at(1).reason(), wire::START_REASON_RECOVERY);
   EXPECT_EQ(first_->starts.at(1).known_tokens_size(), 4);
   EXPECT_EQ(admissions_.size(), 1);
 }
@@ -696,7 +696,8 @@ TEST_P(ArrayGenerationTest, WaitingPromptFailsOnlyOnceItsArrayStalls) {
   const Generation::Task task{
       .request_id = "id",
       .request = &request_,
-      .is_recovery = GetParam(),
+      .reason =
+          GetParam() ? wire::START_REASON_RECOVERY : wire::START_REASON_NEW,
       .group = {.id = 1, .generated_token_count = std::make_shared<size_t>()}};
   auto& observer = static_cast<Generation::Observer&>(*this);
   first_->SetTokenLimit(1);

@@ -25,13 +25,16 @@ AdmissionPolicy::AdmissionPolicy(const CostModel& cost_model,
                                  const FairQueue& fair_queue,
                                  RowLoad reserved_load,
                                  double max_position_count, int context_length,
-                                 bool is_last_resort)
+                                 bool is_last_resort, int fork_count)
     : cost_model_(cost_model),
       decode_planner_(decode_planner),
+      fair_queue_(fair_queue),
       reserved_load_(reserved_load),
       max_position_count_(max_position_count),
       context_length_(context_length),
-      is_last_resort_(is_last_resort) {
+      is_last_resort_(is_last_resort),
+      stream_count_(1 +
+                    std::min<int>(fork_count, reserved_load.row_count / 4)) {
   verdict_ = reserved_load.position_count > max_position_count
                  ? Verdict::kKvMemoryFull
              : CanDecode(reserved_load) ? Verdict::kFeasible
@@ -45,6 +48,13 @@ AdmissionPolicy::AdmissionPolicy(const CostModel& cost_model,
   });
 }
 
+AdmissionPolicy AdmissionPolicy::IncludeForks(int fork_count) const {
+  return {cost_model_,         decode_planner_,
+          fair_queue_,         reserved_load_,
+          max_position_count_, static_cast<int>(context_length_),
+          is_last_resort_,     fork_count};
+}
+
 AdmissionPolicy::Verdict AdmissionPolicy::CheckTenant(
     const TenantAccount& account) const {
   // More streams would keep a slowed tenant over its share.
@@ -54,9 +64,9 @@ AdmissionPolicy::Verdict AdmissionPolicy::CheckTenant(
   if (large_accounts_.empty()) return std::max(verdict_, min_verdict);
   const auto get_fair_load = [&](const auto& get_usage, double min_usage) {
     // The new request may need a whole context.
-    const double level =
-        get_usage(account.reserved_load + RowLoad{1, context_length_}) /
-        account.weight;
+    const double level = get_usage(account.reserved_load +
+                                   RowLoad{stream_count_, context_length_}) /
+                         account.weight;
     RowLoad load = reserved_load_;
     for (const TenantAccount* other : large_accounts_) {
       const double fraction = std::max(min_usage, level * other->weight) /
@@ -82,8 +92,8 @@ AdmissionPolicy::Verdict AdmissionPolicy::CheckTenant(
 bool AdmissionPolicy::CanDecode(RowLoad load) const {
   if (load.empty()) return true;
   const bool is_remote = !cost_model_.HasLocalExperts();
-  // The new stream is assumed to have the mean length.
-  if (decode_planner_.IsFeasible(load * (1 + 1 / load.row_count),
+  // The new streams are assumed to have the mean length.
+  if (decode_planner_.IsFeasible(load * (1 + stream_count_ / load.row_count),
                                  is_remote && is_last_resort_))
     return true;
   // Near the gap limit, even a small load decides whether streams meet it.

@@ -29,7 +29,12 @@ class AdmissionPolicy {
                   const DecodePlanner& decode_planner,
                   const FairQueue& fair_queue, RowLoad reserved_load,
                   double max_position_count, int context_length,
-                  bool is_last_resort = false);
+                  bool is_last_resort = false, int fork_count = 0);
+
+  // Returns the policy for a request whose further choices need decode time
+  // too. It counts at most a quarter of the running streams, so that a request
+  // with many choices can be admitted anywhere. The rest wait for their turn.
+  AdmissionPolicy IncludeForks(int fork_count) const;
 
   Verdict CheckTenant(const TenantAccount& account) const;
 
@@ -41,10 +46,12 @@ class AdmissionPolicy {
 
   const CostModel& cost_model_;
   const DecodePlanner& decode_planner_;
+  const FairQueue& fair_queue_;
   const RowLoad reserved_load_;
   const double max_position_count_;
   const double context_length_;
   const bool is_last_resort_;
+  const double stream_count_;  // Of the new request.
   Verdict verdict_ = Verdict::kFeasible;
   std::vector<const TenantAccount*>
       large_accounts_;  // Those that can give way.

@@ -37,11 +37,12 @@ TEST_F(SlowStreamAdmissionTest, RefusesIfItsExpertsTakeMuchOfThePeriod) {
 class RemoteAdmissionTest : public PlannerFixture {
  protected:
   // Returns the most streams that are admitted.
-  int CountAdmittedStreams(bool is_last_resort) const {
+  int CountAdmittedStreams(bool is_last_resort, int fork_count = 0) const {
     int count = 0;
     while (AdmissionPolicy(cost_model_, decode_planner_, fair_queue_,
                            RowLoad{1, 1000} * count, /*max_position_count=*/1e9,
                            config_.context_length, is_last_resort)
+               .IncludeForks(fork_count)
                .verdict() == AdmissionPolicy::Verdict::kFeasible) {
       ++count;
     }
@@ -57,6 +58,16 @@ TEST_F(RemoteAdmissionTest, OnlyALastResortUsesTheHeadroom) {
   EXPECT_LE(decode_planner_.PlanLoad(RowLoad{1, 1000} * count).pass_seconds,
             0.048);
   EXPECT_GT(CountAdmittedStreams(/*is_last_resort=*/true), count);
+}
+
+TEST_F(RemoteAdmissionTest, FurtherChoicesCountUpToAQuarterOfTheStreams) {
+  RecordRemotePasses(100, kTrainingLoad, /*round_trip_seconds=*/0.0015);
+  const int count = CountAdmittedStreams(/*is_last_resort=*/false);
+  ASSERT_GT(count, 20);
+
+  EXPECT_EQ(CountAdmittedStreams(false, /*fork_count=*/3), count - 3);
+  EXPECT_NEAR(CountAdmittedStreams(false, /*fork_count=*/10000), count * 0.8,
+              1);
 }
 
 TEST_F(RemoteAdmissionTest, AdmitsASmallLoadIfNoStreamCanMeetTheLimit) {

@@ -25,15 +25,22 @@ struct SequenceRequest {
     return generation.prompt.size() + generation.max_tokens - 1;
   }
 
-  // A migration is a replay that is no recovery.
-  bool is_new() const { return !is_recovery && known_tokens.empty(); }
+  // A migration of a gateway of 0.8.0 has the reason of a new request.
+  bool is_new() const {
+    return reason == wire::START_REASON_NEW && known_tokens.empty();
+  }
+  // Its request was admitted earlier and has no other session to continue on.
+  bool is_accepted() const {
+    return reason == wire::START_REASON_RECOVERY ||
+           reason == wire::START_REASON_CHOICE;
+  }
 
   TenantId tenant = 0;
   double tenant_weight = 1;
   GenerationRequest generation;
   std::vector<TokenId> known_tokens;  // Output that is replayed as prefill.
   // As in wire::StartSession.
-  bool is_recovery = false;
+  wire::StartReason reason = wire::START_REASON_NEW;
   bool has_alternative = false;
   Duration wait_time{};
   int unpaced_token_count = 0;
@@ -44,6 +51,7 @@ struct SequenceRequest {
   wire::PublicationTime publication_time{};
   std::string prefix_source;
   bool is_fork = false;
+  int fork_count = 0;
   // Optional. Element i has the token that follows position i, and the prefill
   // adds its logprobs. One after the last position replaces the sampled token.
   std::shared_ptr<std::vector<SampledToken>> prompt_logprobs;

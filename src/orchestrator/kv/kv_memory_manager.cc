@@ -116,7 +116,7 @@ class KvMemoryManager::Snapshot {
         is_stream &&
         CountReservedPositions(waiter) - std::ssize(waiter.tokens) <
             kGrowthPositionCount / 2;
-    const bool is_overdue = !is_stream && waiter.request.is_recovery &&
+    const bool is_overdue = !is_stream && waiter.request.is_accepted() &&
                             now >= waiter.arrival_time + kTimeSlice;
     const double min_usage =
         is_stream_short ? 0
@@ -128,7 +128,7 @@ class KvMemoryManager::Snapshot {
       const Sequence& sequence = *holder.sequence;
       // A replay gets at least one token from each admission.
       if (holder.is_reclaimed ||
-          (sequence.request.is_recovery &&
+          (sequence.request.is_accepted() &&
            sequence.state == SequenceState::kPrefilling)) {
         continue;
       }
@@ -233,7 +233,7 @@ bool KvMemoryManager::ExtendOrPreempt(const std::shared_ptr<Sequence>& sequence,
 // requests.
 void KvMemoryManager::SortWaiters(const Snapshot& snapshot) {
   std::ranges::stable_sort(waiters_, {}, [](const Waiter& waiter) {
-    return std::pair(!waiter.sequence->request.is_recovery,
+    return std::pair(!waiter.sequence->request.is_accepted(),
                      waiter.sequence->arrival_time);
   });
   absl::node_hash_map<const TenantAccount*, double> earlier_counts;
@@ -311,7 +311,7 @@ int64_t KvMemoryManager::CountFreePositions(
   const bool has_waiting_replay =
       std::ranges::any_of(waiters_, [](const Waiter& waiter) {
         return waiter.sequence->is_waiting() &&
-               waiter.sequence->request.is_recovery;
+               waiter.sequence->request.is_accepted();
       });
   const int64_t free_count =
       GetMaxPositionCount() - load_.position_count - queued_position_count;

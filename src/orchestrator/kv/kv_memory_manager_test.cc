@@ -14,8 +14,11 @@ class KvMemoryManagerTest : public PlannerFixture {
   // got them.
   std::shared_ptr<Sequence> RequestPages(TenantId tenant, int page_count,
                                          bool is_recovery = false) {
-    auto sequence = MakeSequence({.tenant = tenant, .is_recovery = is_recovery},
-                                 (page_count - 1) * kKvPagePositionCount);
+    auto sequence =
+        MakeSequence({.tenant = tenant,
+                      .reason = is_recovery ? wire::START_REASON_RECOVERY
+                                            : wire::START_REASON_NEW},
+                     (page_count - 1) * kKvPagePositionCount);
     sequence->TransitionTo(Sequence::State::kQueued);
     if (memory_.TryAdmit(sequence, now_)) {
       sequence->TransitionTo(Sequence::State::kPrefilling);

@@ -58,7 +58,7 @@ constexpr double kBurstRefusalFraction = 0.02;
 constexpr double kMaxBurstRefusalCount = 20;
 
 bool IsDeferrable(const SequenceRequest& request) {
-  return request.is_tenant_flooding && !request.is_recovery;
+  return request.is_tenant_flooding && !request.is_accepted();
 }
 
 }  // namespace
@@ -80,7 +80,7 @@ TimePoint PrefillPlanner::ComputeDeadline(const SequenceRequest& request,
       now - request.wait_time + options_.first_token_limit;
   // A stream's stall includes the detection of the loss, so it has twice the
   // limit.
-  if (request.is_recovery) {
+  if (request.is_accepted()) {
     return request.known_tokens.empty() ? deadline
                                         : deadline + options_.first_token_limit;
   }
@@ -96,7 +96,7 @@ void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
   queued_seconds_ += GetServiceSeconds(sequence->GetUnscheduledLoad());
   const auto group = committed_groups_.find(sequence->request.group_id);
   const bool can_expire =
-      !sequence->request.is_recovery &&
+      !sequence->request.is_accepted() &&
       (group == committed_groups_.end() || group->second.expired());
   if (!can_expire) committed_position_count_ += sequence->tokens.size();
   const bool has_wait_limit =
@@ -323,7 +323,7 @@ std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(
       std::ranges::any_of(candidates, [this](const Entry* entry) {
         const TenantAccount& account = *entry->sequence->account;
         return HasExcessBacklog(account) ||
-               (entry->sequence->request.is_recovery &&
+               (entry->sequence->request.is_accepted() &&
                 !fair_queue_.HasReplayCredit(account));
       });
   return (IsOverloaded() ||
@@ -369,7 +369,7 @@ double PrefillPlanner::GetFairRank(const Entry& entry, TimePoint now) const {
     cached_count = std::max(cached_count,
                             kMinRankedCacheFraction * sequence.tokens.size());
   return fair_queue_.GetStartTag(*sequence.account,
-                                 sequence.request.is_recovery) +
+                                 sequence.request.is_accepted()) +
          entry.can_expire *
              (kWaitRankSeconds * wait_fraction -
               kCacheRankSeconds * cached_count / sequence.tokens.size()) /
@@ -396,7 +396,7 @@ const PrefillPlanner::Entry* PrefillPlanner::SelectByFairShare(
   const bool can_pass =
       admitted.empty() ||
       (fair_queue_.IsFarBehind(*next->sequence->account,
-                               next->sequence->request.is_recovery,
+                               next->sequence->request.is_accepted(),
                                *admitted.front()->sequence->account) &&
        next->latest_start_time < admitted.front()->latest_start_time &&
        CanMeetDeadlines(admitted, now + next->launch_duration));

@@ -149,7 +149,7 @@ TEST_F(PrefillPlannerTest, AdmittedPromptWithoutSlackIsNotPassed) {
 
 TEST_F(PrefillPlannerTest, RequestWaitsWhileItCanMeetItsDeadline) {
   for (int index = 0; index < 100; ++index) AddPrompt({}, 500);
-  AddPrompt({.is_recovery = true}, 500);
+  AddPrompt({.reason = wire::START_REASON_RECOVERY}, 500);
 
   now_ += std::chrono::milliseconds(500);
   EXPECT_EQ(CountExpired(), 0);
@@ -159,9 +159,10 @@ TEST_F(PrefillPlannerTest, RequestWaitsWhileItCanMeetItsDeadline) {
 
 TEST_F(PrefillPlannerTest, ReplaysGoFirstUntilTheirTenantHasUsedItsCredit) {
   const auto request = AddPrompt({.tenant = 0}, 500);
-  const auto replay = AddPrompt(
-      {.tenant = 1, .is_recovery = true, .wait_time = std::chrono::seconds(2)},
-      500);
+  const auto replay = AddPrompt({.tenant = 1,
+                                 .reason = wire::START_REASON_RECOVERY,
+                                 .wait_time = std::chrono::seconds(2)},
+                                500);
   fair_queue_.RecordAdmission(*replay->account, /*is_replay=*/true, 2);
   EXPECT_EQ(SelectSequence(), replay);
 
@@ -180,7 +181,7 @@ TEST_F(PrefillPlannerTest, FloodingTenantWaitsForOtherPrefillButDoesNotStarve) {
 }
 
 TEST_F(PrefillPlannerTest, ReplayOfFloodingTenantIsNotDeferred) {
-  SequenceRequest request{.is_recovery = true};
+  SequenceRequest request{.reason = wire::START_REASON_RECOVERY};
   request.known_tokens = {900};
   request.is_tenant_flooding = true;
   const auto replay = AddPrompt(request, 500);
@@ -217,7 +218,8 @@ TEST_F(PrefillPlannerTest, SmallPromptIsBacklogOnceItQueuesBehindDecoding) {
 }
 
 TEST_F(PrefillPlannerTest, ReplayThatWaitsForMemoryCommitsNoPositions) {
-  const auto replay = MakeSequence({.is_recovery = true}, 3000);
+  const auto replay =
+      MakeSequence({.reason = wire::START_REASON_RECOVERY}, 3000);
   prefill_planner_.AddSequence(replay, /*should_redirect=*/false);
   prefill_planner_.UpdatePlan();
   ASSERT_EQ(prefill_planner_.committed_position_count(), 3000);

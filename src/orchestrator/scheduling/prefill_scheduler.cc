@@ -47,7 +47,7 @@ void PrefillScheduler::AddSequence(const std::shared_ptr<Sequence>& sequence,
   sequence->deadline = planner_.ComputeDeadline(request, start_time);
   sequence->TransitionTo(Sequence::State::kQueued);
   const bool should_redirect =
-      request.has_alternative && !request.is_recovery &&
+      request.has_alternative && !request.is_accepted() &&
       !HasCapacity(sequence->deadline - now -
                    planner_.PredictPrefillTime(sequence->prompt_load));
   planner_.AddSequence(sequence, should_redirect);
@@ -89,11 +89,12 @@ Verdict PrefillScheduler::CheckSequence(const AdmissionPolicy& policy,
                                         const Sequence& sequence) const {
   if (sequence.state == Sequence::State::kAwaitingMemory)
     return Verdict::kKvMemoryFull;
-  // A new choice is a further stream, so it waits for capacity.
   const SequenceRequest& request = sequence.request;
-  if (request.is_recovery && !(request.is_fork && request.known_tokens.empty()))
-    return Verdict::kFeasible;
-  const Verdict verdict = policy.CheckTenant(*sequence.account);
+  if (request.reason == wire::START_REASON_RECOVERY) return Verdict::kFeasible;
+  const Verdict verdict = request.fork_count > 0
+                              ? policy.IncludeForks(request.fork_count)
+                                    .CheckTenant(*sequence.account)
+                              : policy.CheckTenant(*sequence.account);
   return verdict == Verdict::kKvMemoryFull && sequence.has_memory()
              ? Verdict::kFeasible
              : verdict;
@@ -117,15 +118,15 @@ bool PrefillScheduler::TryAdmitSequence(
                                     sequence->cached_token_count);
   sequence->TransitionTo(Sequence::State::kPrefilling);
   context_.fair_queue.RecordAdmission(
-      *sequence->account, request.is_recovery,
+      *sequence->account, request.is_accepted(),
       planner_.GetServiceSeconds(sequence->GetUnscheduledLoad()));
   planner_.RecordAdmission();
   if (request.group_id != 0) planner_.CommitGroup(request.group_id);
   if (request.is_new()) {
     context_.statistics.cached_token_count +=
         sequence->CountUnbilledPositions();
+    ++context_.statistics.admitted_request_count;
   }
-  ++context_.statistics.admitted_request_count;
   request.on_admission(sequence->CountUnbilledPositions());
   return true;
 }

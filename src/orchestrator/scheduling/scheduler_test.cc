@@ -59,7 +59,8 @@ class SchedulerTest : public testing::Test {
     SequenceRequest sequence_request{
         .tenant = request_.tenant,
         .generation = request,
-        .is_recovery = !known.empty(),
+        .reason = known.empty() ? wire::START_REASON_NEW
+                                : wire::START_REASON_RECOVERY,
         .has_alternative = request_.has_alternative,
         .wait_time = request_.wait_time,
         .unpaced_token_count = request_.unpaced_token_count,

@@ -219,7 +219,7 @@ TEST_F(KvTransferTest, ReplayTakesThePagesOfAStreamThatStillRuns) {
   RunUntil([&] { return stream->tokens.size() == 75; });
   request.known_tokens.assign(stream->tokens.begin() + 50,
                               stream->tokens.end() - 2);
-  request.is_recovery = true;
+  request.reason = wire::START_REASON_RECOVERY;
   request.prefix_source = "source";
 
   const auto replay = target_.scheduler.StartSequence(request);
