@@ -14,6 +14,7 @@ namespace {
 // Formatting this many tokens and logprobs takes about 1 ms.
 constexpr int64_t kMaxInlineEntryCount = 4096;
 constexpr Duration kMinSettlementWait = std::chrono::milliseconds(700);
+constexpr Duration kMaxMemoryWait = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -66,16 +67,20 @@ void BodyResponder::Advance() {
     unsent_error_ = FindError();
     if (unsent_error_) {
       SettleRequests(unsent_error_);
-    } else if (ClaimRequests() && std::ranges::all_of(runners(), has_ended)) {
+    } else if (ClaimRequests() && std::ranges::all_of(runners(), has_ended) &&
+               TryReserveMemory(EstimateSize())) {
       StartFormatting();
     }
   }
   if (state_ == State::kFormatting && formatted_output_) {
     formatter_.reset();
+    const int64_t byte_count = std::ssize(formatted_output_->body.json);
     unsent_error_ = FindError();
+    if (!unsent_error_)
+      unsent_error_ = context_.body_budget.FindSizeError(byte_count);
     if (unsent_error_) {
       SettleRequests(unsent_error_);
-    } else {
+    } else if (TryReserveMemory(byte_count)) {
       SendBody(*std::exchange(formatted_output_, nullptr));
     }
   }
@@ -93,6 +98,8 @@ void BodyResponder::Advance() {
 // The exchange is normally held until the settlement, so that the connection's
 // next request sees the bill. A slow ledger must not hold it for long.
 void BodyResponder::HandleTick() {
+  if (memory_wait_start_time_ && state_ < State::kFlushing)
+    AdvanceUnlessFinished();
   if (state_ == State::kFlushing) {
     for (size_t index = 0; index < runners().size(); ++index) {
       if (runners()[index]->is_ending()) continue;
@@ -104,6 +111,27 @@ void BodyResponder::HandleTick() {
       Clock::now() - settlement_start_time_ >= kMinSettlementWait) {
     ReleaseExchange();
   }
+}
+
+bool BodyResponder::TryReserveMemory(int64_t byte_count) {
+  if (memory_.TryReserve(byte_count)) return true;
+  if (!memory_wait_start_time_) memory_wait_start_time_ = Clock::now();
+  if (Clock::now() >= *memory_wait_start_time_ + kMaxMemoryWait) {
+    unsent_error_ = MakeUnavailableError(
+        "overloaded", "the gateway's memory for large responses is full");
+    SettleRequests(unsent_error_);
+  }
+  return false;
+}
+
+int64_t BodyResponder::EstimateSize() const {
+  int64_t byte_count = 0;
+  for (const auto& runner : runners()) {
+    const RequestContent& content = runner->content();
+    byte_count += EstimateBodySize(content.generation, content.options,
+                                   runner->deliverable_count());
+  }
+  return byte_count;
 }
 
 void BodyResponder::StartFormatting() {
@@ -197,6 +225,8 @@ int BodyResponder::CountDeliveredTokens(size_t runner_index) {
 void BodyResponder::SettleRequests(const std::optional<ApiError>& error) {
   state_ = State::kSettling;
   settlement_start_time_ = Clock::now();
+  formatted_output_ = nullptr;
+  memory_.Release();
   for (size_t index = 0; index < runners().size(); ++index) {
     if (runners()[index]->is_ending()) continue;
     runners()[index]->Settle(CountDeliveredTokens(index), error);

@@ -25,6 +25,10 @@ class BodyResponder : public Responder {
   enum class State { kGenerating, kFormatting, kFlushing, kSettling };
 
   void Advance() override;
+  // Returns true once the body has its memory. Fails the request after a
+  // timeout.
+  bool TryReserveMemory(int64_t byte_count);
+  int64_t EstimateSize() const;
   void StartFormatting();
   void TakeFormattedOutput(std::shared_ptr<Output> output);
   void SendBody(Output& output);
@@ -36,6 +40,8 @@ class BodyResponder : public Responder {
   // Formats a large body, which would block the event loop.
   std::optional<TaskPool> formatter_;
   std::shared_ptr<Output> formatted_output_;  // Until it is sent.
+  BodyBudget::Reservation memory_{context_.body_budget};
+  std::optional<TimePoint> memory_wait_start_time_;
   State state_ = State::kGenerating;
   TimePoint settlement_start_time_;
   std::optional<uint64_t> end_offset_;      // Of the body, once it is sent.

@@ -73,6 +73,17 @@ PromptGroup MakePromptGroup(const ParsedRequest& parsed) {
   return group;
 }
 
+std::optional<ApiError> FindBodySizeError(const ParsedRequest& parsed,
+                                          const BodyBudget& budget) {
+  if (parsed.options.stream) return std::nullopt;
+  int64_t byte_count = 0;
+  for (const GenerationRequest& generation : parsed.generations) {
+    byte_count += EstimateBodySize(generation, parsed.options,
+                                   CountCertainPositions(generation));
+  }
+  return budget.FindSizeError(byte_count);
+}
+
 }  // namespace
 
 struct GenerationEndpoints::PendingRequest {
@@ -205,6 +216,11 @@ bool GenerationEndpoints::HandleParsedRequest(
   }
   if (!pending->parsed.ok()) {
     Refuse(*pending, MakeErrorResponse(ToApiError(pending->parsed.status())));
+    return false;
+  }
+  if (const auto error =
+          FindBodySizeError(*pending->parsed, context_.body_budget)) {
+    Refuse(*pending, MakeErrorResponse(*error));
     return false;
   }
   const std::vector<GenerationRequest>& generations =

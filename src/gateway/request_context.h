@@ -9,10 +9,12 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "base/crypto.h"
+#include "gateway/body_budget.h"
 #include "gateway/gateway_metrics.h"
 #include "gateway/quota/quota_tracker.h"
 #include "gateway/session_client/generation.h"
 #include "model/text/tokenizer.h"
+#include "net/http/http_limits.h"
 #include "net/http/time_sliced_queue.h"
 #include "storage/ledger/ledger.h"
 
@@ -30,6 +32,7 @@ struct RequestContext {
   QuotaTracker& quotas;
   GatewayMetrics& metrics;
   GenerationOptions generation_options;
+  BodyBudget body_budget = BodyBudget(HttpLimits().max_buffered_bytes);
   // For requests without a `seed`.
   std::function<uint64_t()> draw_seed = GenerateRandomUint64;
   // The receivers of the ledger's notices, by request id and epoch.

@@ -190,6 +190,20 @@ def test_reference_to_an_answer_whose_text_is_unknown_gets_400(cluster, client, 
     assert_error(response, 400, "input[0].id")
 
 
+def test_reference_is_refused_once_a_spool_has_reported_later_tokens(slow_cluster):
+    client = slow_cluster.make_client()
+    stream = read_events(client.send_request("POST", PATH, LONG_STREAM_BODY))
+    request_id = next(stream)["response"]["id"]
+    # As the replay of a spool does while the request is still `running`.
+    get_ledger(slow_cluster).run_sql(
+        f"SELECT record_token_count(streams, 4000) FROM streams WHERE id = '{request_id}'")
+
+    response = client.request("POST", PATH, make_next_turn(request_id))
+
+    assert_error(response, 400, "input[0].id")
+    assert client.get_json(f"/v1/requests/{request_id}")["status"] == "running"
+
+
 def test_failed_stream_has_a_trailer_with_its_text(start_cluster):
     cluster = start_cluster(expert_host_flag=SLOW_CALL_FLAGS, orchestrator_flag=NO_ADMISSION_LIMITS,
                             no_restart=True, gateway_flag="--recovery-timeout=1")

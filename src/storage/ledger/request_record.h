@@ -108,7 +108,8 @@ struct RequestRecord {
   // From CancelRequests(), it also covers superseded owners that are alive.
   bool is_cancel_requested = false;
   // The delivered tokens, as of the last checkpoint or settlement.
-  // `usage` counts more after the replay of a spool.
+  // `usage` counts more after the replay of a spool: at once with
+  // RequestQuery::include_payload, and otherwise when the request has ended.
   std::vector<TokenId> tokens;
   std::string payload;  // Only with RequestQuery::include_payload.
 };

@@ -71,7 +71,11 @@ BEGIN
     RETURN build_request_result(item_number, request, false,
                                 stream.is_cancel_requested, NULL, NULL);
   END IF;
-  IF with_payload THEN content := read_payload(request_id); END IF;
+  IF with_payload THEN
+    content := read_payload(request_id);
+    -- A spool's count of a running request is billed only when that ends.
+    request.billed_tokens := greatest(request.billed_tokens, request.reported_tokens);
+  END IF;
   IF with_tokens AND stream.id IS NULL THEN
     SELECT tokens, '' INTO stream.tokens, stream.recent_tokens
       FROM retained_outputs WHERE id = request_id;

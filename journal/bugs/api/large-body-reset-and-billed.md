@@ -1,0 +1,17 @@
+# The gateway reset a large response, and billed it
+
+**Found by** the API tester and the overload tester, both models. On Granite, `n: 32` with `echo` and 20 logprobs of 5,500 prompt tokens got 200 and a reset after 0.4 of 288 MB, and each attempt was
+billed 1,056,000 calls. Eight concurrent bodies of 237 MB were all reset and billed, and took 2.7 GiB.
+
+**Cause.** A body is formatted and written whole. Its first bytes deliver the first token, which bills the prompt, and only then does the HTTP server find `--max-buffer-memory` exceeded.
+
+**Fix.** `BodyBudget` has 15/16 of that memory. A request whose prompt, or certain output, implies a larger body gets 400 `response_too_large` before its accept. Any other body is measured before its
+first byte, and gets the same error without a bill. Large bodies reserve their size from formatting to delivery, and wait for each other.
+
+**Rejected.** An upper bound from `max_tokens`: a chat without it would be refused although its answer is short. A reservation from the accept on: it would limit long generations that never coincide.
+
+**Cost.** A large body may wait, in steps of a checkpoint interval. A client that reads one slowly makes the others of over 4 MiB wait, for up to 60 s.
+
+**Open.** The event loop still copies a body whole, which stalls it for most of a second at 237 MB, and 16 MiB of other buffers can still get the largest body reset. Writing bodies in pieces would fix both.
+
+**Tests.** `BodyBudgetTest`.

@@ -1,0 +1,62 @@
+#include "gateway/body_budget.h"
+
+#include "gateway/gateway_fixture_testing.h"
+
+namespace moeserve {
+namespace {
+
+class BodyBudgetTest : public GatewayFixture {
+ protected:
+  FakeExchange& SendBody(int max_tokens, const std::string& fields) {
+    return Send("POST", "/v1/completions",
+                MakeBody(max_tokens, R"("logprobs":0,)" + fields));
+  }
+};
+
+TEST_F(BodyBudgetTest, RefusesABodyThatIsKnownToBeTooLargeBeforeItsAccept) {
+  context_->body_budget = BodyBudget(10000);
+
+  const FakeExchange& client =
+      WaitForEnd(SendBody(1000, R"("ignore_eos":true)"));
+
+  EXPECT_EQ(client.response().status, 400);
+  EXPECT_EQ(client.GetBodyField("/error/code"), "response_too_large");
+  EXPECT_EQ(GetRecordCount(), 0);
+  EXPECT_TRUE(orchestrator_->starts.empty());
+  EXPECT_EQ(WaitForEnd(SendBody(1000, R"("ignore_eos":true,"stream":true)"))
+                .events()
+                .size(),
+            1000);
+}
+
+TEST_F(BodyBudgetTest, BodyThatTurnsOutTooLargeIsUnbilledAndCanBeResumed) {
+  context_->body_budget = BodyBudget(10000);
+
+  const FakeExchange& client = WaitForEnd(SendBody(1000, R"("n":1)"));
+
+  EXPECT_EQ(client.GetBodyField("/error/code"), "response_too_large");
+  const std::string id = client.GetHeader("x-request-id");
+  ExpectRecord(id, "failed", 0);
+  WaitForEnd(Resume(id, -1));
+  ExpectRecord(id, "completed", CountCalls(1000));
+}
+
+TEST_F(BodyBudgetTest,
+       LargeBodyWaitsForTheDeliveryOfAnotherButASmallOneDoesNot) {
+  context_->body_budget = BodyBudget(64000);
+  FakeExchange& first = SendBody(1000, R"("n":1)");
+  first.SetAcknowledgementLimit(0);
+  WaitUntil([&] { return first.has_response(); });
+  ASSERT_GT(first.response().body.size(), 32000);
+
+  FakeExchange& second = SendBody(1000, R"("n":1)");
+  WaitUntil([&] { return metrics_.completion_tokens.Value() == 2000; });
+  EXPECT_EQ(WaitForEnd(SendBody(1, R"("n":1)")).response().status, 200);
+
+  EXPECT_FALSE(second.has_response());
+  first.SetAcknowledgementLimit(1);
+  EXPECT_EQ(WaitForEnd(second).response().status, 200);
+}
+
+}  // namespace
+}  // namespace moeserve
