@@ -19,10 +19,6 @@ constexpr const char* kPendingQuery = R"(
 SELECT application_name FROM pg_stat_replication
 WHERE sync_priority = 0 AND flush_lsn IS NOT NULL AND NOT pg_is_in_recovery())";
 
-constexpr const char* kAdmissionsQuery = R"(
-SELECT FROM pg_settings
-WHERE name = 'synchronous_standby_names' AND sourcefile ~ 'auto[.]conf$')";
-
 // Waiting commits are released only by the standby's next message, which new
 // WAL prompts.
 absl::Status RequestAcknowledgement(SqlSession& session) {
@@ -32,12 +28,18 @@ absl::Status RequestAcknowledgement(SqlSession& session) {
       "SELECT pg_logical_emit_message(true, 'moeserve', '')");
 }
 
-}  // namespace
-
 std::string FormatStandbyNames(const NameSet& names) {
   return absl::StrCat("ANY ", kCopyCount - 1, " (\"",
                       absl::StrJoin(names, "\", \""), "\")");
 }
+
+absl::Status SetStandbyNames(SqlSession& session, const std::string& value) {
+  RETURN_IF_ERROR(session.Execute(
+      "ALTER SYSTEM SET synchronous_standby_names = " + QuoteLiteral(value)));
+  return session.Execute("SELECT pg_reload_conf()");
+}
+
+}  // namespace
 
 absl::Status CreateSlots(const MemberConfig& config, SqlSession& session) {
   std::vector<std::string> names;
@@ -52,17 +54,21 @@ absl::Status CreateSlots(const MemberConfig& config, SqlSession& session) {
       "WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots)"));
 }
 
-absl::Status StartRevokingAdmissions(SqlSession& session) {
-  RETURN_IF_ERROR(
-      session.Execute("ALTER SYSTEM RESET synchronous_standby_names"));
-  return session.Execute("SELECT pg_reload_conf()");
+std::string FormatRevokedStandbyNames(const MemberConfig& config) {
+  return FormatStandbyNames({config.name});
 }
 
-absl::Status RevokeAdmissions(SqlSession& session) {
-  RETURN_IF_ERROR(StartRevokingAdmissions(session));
+absl::Status StartRevokingAdmissions(const MemberConfig& config,
+                                     SqlSession& session) {
+  return SetStandbyNames(session, FormatRevokedStandbyNames(config));
+}
+
+absl::Status RevokeAdmissions(const MemberConfig& config, SqlSession& session) {
+  RETURN_IF_ERROR(StartRevokingAdmissions(config, session));
   while (true) {
-    ASSIGN_OR_RETURN(const auto rows, session.FetchRows(kAdmissionsQuery));
-    if (rows.empty()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const Row row,
+                     session.FetchRow("SHOW synchronous_standby_names"));
+    if (row[0] == FormatRevokedStandbyNames(config)) return absl::OkStatus();
     SleepFor(kReloadPollInterval);
   }
 }
@@ -88,7 +94,10 @@ absl::Status StandbyAdmitter::AdmitMember(const std::string& name) {
   SqlSession& session = sessions_.at(config_.name);
   ASSIGN_OR_RETURN(Observation primary,
                    ObserveServer(config_, config_.name, session));
-  if (primary.report.state != State::kPrimary || !primary.report.position) {
+  // The Fence stops a primary whose list is empty. A repair would hide from a
+  // running transaction that its commit has not waited.
+  if (primary.report.state != State::kPrimary || !primary.report.position ||
+      primary.admitted_names.empty()) {
     return absl::OkStatus();
   }
   const WalPosition position = *primary.report.position;
@@ -117,10 +126,8 @@ absl::Status StandbyAdmitter::AdmitMember(const std::string& name) {
     return absl::OkStatus();
   }
   primary.admitted_names.insert(name);
-  RETURN_IF_ERROR(session.Execute(
-      "ALTER SYSTEM SET synchronous_standby_names = " +
-      QuoteLiteral(FormatStandbyNames(primary.admitted_names))));
-  RETURN_IF_ERROR(session.Execute("SELECT pg_reload_conf()"));
+  RETURN_IF_ERROR(
+      SetStandbyNames(session, FormatStandbyNames(primary.admitted_names)));
   spdlog::info("admitted {} as a synchronous standby", name);
   return RequestAcknowledgement(session);
 }

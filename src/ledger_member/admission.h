@@ -16,20 +16,21 @@ namespace moeserve::ledger_member {
 // to that LSN. So a new primary counts nobody, and adds each member to
 // synchronous_standby_names once that member has replayed its timeline.
 
-// Returns a value of synchronous_standby_names.
-std::string FormatStandbyNames(const NameSet& names);
-
 // Creates the other members' replication slots on a candidate. Patroni does so
 // only after the promotion, but a member may need WAL from the candidate before
 // it can report a position.
 absl::Status CreateSlots(const MemberConfig& config, SqlSession& session);
 
-// Has the server of `session` count no member from its next reload on.
-absl::Status StartRevokingAdmissions(SqlSession& session);
+// Returns the value that admits nobody. An empty one would turn synchronous
+// commit off, so this names the member itself.
+std::string FormatRevokedStandbyNames(const MemberConfig& config);
 
-// Returns once it counts none. Must precede each
-// promotion.
-absl::Status RevokeAdmissions(SqlSession& session);
+// Has the local server of `session` count no member from its next reload on.
+absl::Status StartRevokingAdmissions(const MemberConfig& config,
+                                     SqlSession& session);
+
+// Returns once it counts none. Must precede each promotion.
+absl::Status RevokeAdmissions(const MemberConfig& config, SqlSession& session);
 
 class StandbyAdmitter {
  public:

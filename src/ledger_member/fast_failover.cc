@@ -26,7 +26,7 @@ constexpr std::chrono::milliseconds kTakeoverRequestTimeout(300);
 constexpr std::chrono::milliseconds kHandshakeTimeout(300);
 // The record outlasts the lease, after which the primary stops in any case.
 constexpr std::chrono::seconds kDepositionLifetime = 3 * kLeaseDuration;
-// Shows that the monitor of a server runs a Fence, which 0.7.0 lacks.
+// Standbys of 0.8.0 take over only from a primary that has this session.
 constexpr const char* kFenceMarker = "moeserve-fence";
 // A standby that has this session gives no evidence to a primary's Fence.
 constexpr const char* kDeposingMarker = "moeserve-deposing";
@@ -64,22 +64,37 @@ absl::Status EnforceFence(const MemberConfig& config,
   const absl::StatusOr<Row> row = session.FetchRow(kOwnTimelineQuery);
   if (row.ok()) machine->fence().HandleTimeline(GetTimeline((*row)[0]));
   const FenceAction action = machine->fence().Decide(GetBootTime());
-  if (action == FenceAction::kStopServer) {
-    spdlog::warn("stopping the primary: the standbys have deposed it");
+  const auto stop_primary = [&](const std::string& reason) {
     StopServer(config);
+    spdlog::warn("stopping the primary: {}", reason);
     machine->fence().HandleTimeline(0);
     return absl::OkStatus();
+  };
+  if (action == FenceAction::kStopServer) {
+    return stop_primary("the standbys have deposed it");
   }
   if (!row.ok()) {
     SleepFor(kIdleProbeDelay);
     return row.status();
   }
-  if (action == FenceAction::kRevokeAdmissions && !(*row)[0].empty() &&
-      (*row)[1] != FormatStandbyNames({config.name})) {
-    // Does not wait, because new evidence may admit a standby again first.
-    RETURN_IF_ERROR(StartRevokingAdmissions(session));
-    spdlog::warn("commits wait until etcd shows that this member still leads");
+  if ((*row)[0].empty()) return absl::OkStatus();  // It is no primary.
+  // The next start and promotion write both files that hold the list.
+  if ((*row)[1].empty()) {
+    return stop_primary("synchronous_standby_names is empty");
   }
+  if (action != FenceAction::kRevokeAdmissions ||
+      (*row)[1] == FormatRevokedStandbyNames(config)) {
+    return absl::OkStatus();
+  }
+  // Does not wait, because new evidence may admit a standby again first.
+  if (const absl::Status status = StartRevokingAdmissions(config, session);
+      !status.ok()) {
+    // An orderly shutdown fails the statement too, and must not be interrupted.
+    RETURN_IF_ERROR(session.Execute("SELECT"));
+    return stop_primary(
+        absl::StrCat("it cannot revoke its admissions: ", status.message()));
+  }
+  spdlog::warn("commits wait until etcd shows that this member still leads");
   return absl::OkStatus();
 }
 
@@ -127,22 +142,20 @@ absl::Status ProbeFollower(const MemberConfig& config,
 
 absl::Status ProbeServer(const Member& peer, SharedStateMachine& machine,
                          SqlSession& session) {
-  const absl::StatusOr<Row> row = session.FetchRow(absl::StrCat(
-      "SELECT NOT pg_is_in_recovery() AND ",
-      FormatMarkerCondition(kFenceMarker), ", pg_postmaster_start_time()"));
-  const bool has_marker = row.ok() && (*row)[0] == "t";
+  const absl::StatusOr<Row> row =
+      session.FetchRow("SELECT NOT pg_is_in_recovery()");
+  const bool is_primary = row.ok() && (*row)[0] == "t";
   if (row.ok()) {
-    machine->GetSilenceDetector(peer.name).HandleServerAnswer((*row)[1],
-                                                              has_marker);
+    machine->GetSilenceDetector(peer.name).HandleServerAnswer(is_primary);
   } else if (!absl::IsDeadlineExceeded(row.status())) {
     machine->GetSilenceDetector(peer.name).HandleServerRefusal();
   }
-  if (!has_marker) SleepFor(kIdleProbeDelay);
+  if (!is_primary) SleepFor(kIdleProbeDelay);
   return row.status();
 }
 
 absl::Status ProbeHost(const Member& peer, SharedStateMachine& machine) {
-  if (!machine->GetSilenceDetector(peer.name).has_fence())
+  if (!machine->GetSilenceDetector(peer.name).is_primary())
     return absl::OkStatus();
   RETURN_IF_ERROR(ProbePort(peer.host, peer.monitor_port, kHandshakeTimeout));
   machine->GetSilenceDetector(peer.name).HandleHostAnswer();

@@ -11,26 +11,10 @@
 namespace moeserve::ledger_member {
 namespace {
 
-Settings BuildRequiredParameters(const MemberConfig& config) {
-  Settings parameters = {
-      // No standby has this name, so commits wait until one is admitted.
-      {"synchronous_standby_names", FormatStandbyNames({config.name})},
-      {"wal_sender_timeout", "5s"},
-      {"wal_receiver_timeout", "5s"},
-      // Commits wait until a standby has reconnected.
-      {"wal_retrieve_retry_interval", "500ms"},
-      // Of the page images that follow each checkpoint.
-      {"wal_compression", "lz4"},
-      // In microseconds, and only while five other transactions are open. Each
-      // flush costs an fsync and packets to and from every standby.
-      {"commit_delay", "3000"},
-      // Frequent vacuums bound the burst of page images that commits would
-      // queue behind.
-      {"autovacuum_naptime", "5s"},
-      {"unix_socket_directories",
-       config.HasBackups() ? config.state_directory : ""},
-      // The details of an error may quote a prompt.
-      {"log_error_verbosity", "terse"}};
+// Returns those that must hold even if postgresql.conf is lost.
+Settings BuildFixedParameters(const MemberConfig& config) {
+  // The details of an error may quote a prompt.
+  Settings parameters = {{"log_error_verbosity", "terse"}};
   if (config.has_postgres_tls) {
     parameters.insert({{"ssl", "on"},
                        {"ssl_cert_file", config.certificate_file},
@@ -47,6 +31,27 @@ Settings BuildRequiredParameters(const MemberConfig& config) {
           absl::StrCat("test ! -e ", kBackupProgram, " || ",
                        FormatHook(config, "archive-wal"), " %f")}});
   }
+  return parameters;
+}
+
+Settings BuildRequiredParameters(const MemberConfig& config) {
+  Settings parameters = {
+      {"synchronous_standby_names", FormatRevokedStandbyNames(config)},
+      {"wal_sender_timeout", "5s"},
+      {"wal_receiver_timeout", "5s"},
+      // Commits wait until a standby has reconnected.
+      {"wal_retrieve_retry_interval", "500ms"},
+      // Of the page images that follow each checkpoint.
+      {"wal_compression", "lz4"},
+      // In microseconds, and only while five other transactions are open. Each
+      // flush costs an fsync and packets to and from every standby.
+      {"commit_delay", "3000"},
+      // Frequent vacuums bound the burst of page images that commits would
+      // queue behind.
+      {"autovacuum_naptime", "5s"},
+      {"unix_socket_directories",
+       config.HasBackups() ? config.state_directory : ""}};
+  parameters.merge(BuildFixedParameters(config));
   return parameters;
 }
 
@@ -185,6 +190,15 @@ json::object BuildClusterSettings(const MemberConfig& config,
   return stored;
 }
 
+CommandLine BuildServerOptions(const MemberConfig& config) {
+  // See storage/postgres/connection.cc.
+  CommandLine options = {"--moeserve.requires_standby=on"};
+  for (const auto& [name, value] : BuildFixedParameters(config)) {
+    options.push_back(absl::StrCat("--", name, "=", value));
+  }
+  return options;
+}
+
 std::string FormatHook(const MemberConfig& config,
                        const std::string& subcommand) {
   CommandLine command = {config.program_file, "ledger-member", "--config",
@@ -206,10 +220,7 @@ absl::Status WritePatroniConfig(const MemberConfig& config,
   json::object settings = {
       {"scope", kScope},
       {"name", config.name},
-      // Members of 0.7.0 turn off their API's TLS while any other lacks
-      // supports_api_tls.
-      {"tags", json::object{{"nofailover", !candidacy.is_candidate},
-                            {"supports_api_tls", true}}},
+      {"tags", json::object{{"nofailover", !candidacy.is_candidate}}},
       {"log", json::object{{"level", "WARNING"}}},  // INFO logs every loop.
       // It fires after ttl - safety_margin. Without etcd, Patroni needs up to
       // loop_wait + 2 * retry_timeout to start the demotion that disarms it.

@@ -5,6 +5,7 @@
 
 #include "base/json/json_fields.h"
 #include "ledger_member/io/member_config.h"
+#include "ledger_member/io/subprocess.h"
 #include "ledger_member/rules/state_machine.h"
 
 namespace moeserve::ledger_member {
@@ -15,6 +16,10 @@ namespace moeserve::ledger_member {
 // the election rule needs. Keeps the stored parameters of PostgreSQL.
 json::object BuildClusterSettings(const MemberConfig& config,
                                   json::object stored);
+
+// Returns the options for PostgreSQL's command line. Patroni rewrites
+// postgresql.conf in place, so a full disk can leave that file empty.
+CommandLine BuildServerOptions(const MemberConfig& config);
 
 // Returns the shell command for `subcommand` of `moeserve ledger-member`.
 std::string FormatHook(const MemberConfig& config,

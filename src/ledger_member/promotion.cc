@@ -83,7 +83,7 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
   }
   SqlSession session(config, config.GetLocalMember());
   const Observer observer(config, kElectionPollInterval);
-  RETURN_IF_ERROR(RevokeAdmissions(session));
+  RETURN_IF_ERROR(RevokeAdmissions(config, session));
   ASSIGN_OR_RETURN(const auto confirmed_position,
                    FetchConfirmedPosition(config));
   TimePoint promotion_time = TimePoint::max();

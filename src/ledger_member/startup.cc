@@ -43,7 +43,7 @@ Settings BuildProgramWrappers(const MemberConfig& config) {
       // that step, Patroni starts the server as a standby, whose recovery
       // appends nothing.
       {"postgres", "[ \"$1\" = --single ] && exit 0\n" +
-                       FormatHook(config, "prepare-start") + " || exit"}};
+                       FormatHook(config, "prepare-start") + " || exit\nset -- \"$@\" " + QuoteCommand(BuildServerOptions(config))}};
 }
 
 absl::Status WriteUnsyncedScript(const fs::path& path,

@@ -159,6 +159,12 @@ class Member:
              *(f"--command={statement}" for statement in statements), self.format_url()],
             text=True, timeout=TIMEOUT_SECONDS).strip()
 
+    def get_postmaster_pid(self):
+        return int((self.data_directory / "postmaster.pid").read_text().split()[0])
+
+    def reload_configuration(self):
+        os.kill(self.get_postmaster_pid(), signal.SIGHUP)
+
     def write_wal_segments(self, count):
         self.run_sql(*["SELECT pg_logical_emit_message(true, '', '')",
                        "SELECT pg_switch_wal()"] * count)

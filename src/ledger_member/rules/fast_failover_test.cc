@@ -159,10 +159,10 @@ TEST(FenceTest, RecordStopsOnlyTheDeposedTimeline) {
 }
 
 // Returns how long the server is silent until it counts as lost, or 60 s.
-Duration MeasureDetection(bool has_fence, bool does_host_answer,
+Duration MeasureDetection(bool is_primary, bool does_host_answer,
                           bool does_server_refuse = false) {
   SilenceDetector detector;
-  detector.HandleServerAnswer("server", has_fence);
+  detector.HandleServerAnswer(is_primary);
   Duration silence{};
   while (silence < std::chrono::seconds(60) &&
          !detector.HandleTimer(kFenceStartTime + silence)) {
@@ -182,22 +182,11 @@ TEST(SilenceDetectorTest, TimeoutDependsOnWhatStillAnswers) {
 
 TEST(SilenceDetectorTest, FrozenObserverLosesNoPrimary) {
   SilenceDetector detector;
-  detector.HandleServerAnswer("server", true);
+  detector.HandleServerAnswer(true);
   detector.HandleTimer(kFenceStartTime);
 
   EXPECT_FALSE(
       detector.HandleTimer(kFenceStartTime + std::chrono::seconds(30)));
-}
-
-TEST(SilenceDetectorTest, MarkerCountsUntilTheServerRestarts) {
-  SilenceDetector detector;
-  detector.HandleServerAnswer("server", true);
-
-  detector.HandleServerAnswer("server", false);
-  EXPECT_TRUE(detector.has_fence());
-
-  detector.HandleServerAnswer("restarted server", false);
-  EXPECT_FALSE(detector.has_fence());
 }
 
 TEST(TakeoverRuleTest, NeedsAllStandbysAndTheNewestWal) {

@@ -10,10 +10,8 @@ constexpr Duration kMaxSilencePerTimer = std::chrono::milliseconds(200);
 
 }  // namespace
 
-void SilenceDetector::HandleServerAnswer(const std::string& server_id,
-                                         bool has_marker) {
-  has_fence_ = has_marker || (has_fence_ && server_id == server_id_);
-  server_id_ = server_id;
+void SilenceDetector::HandleServerAnswer(bool is_primary) {
+  is_primary_ = is_primary;
   server_silence_ = frozen_time_ = host_silence_ = {};
 }
 
@@ -24,7 +22,7 @@ bool SilenceDetector::HandleTimer(TimePoint now) {
   server_silence_ += elapsed;
   frozen_time_ += elapsed;
   host_silence_ += elapsed;
-  return has_fence_ && (host_silence_ >= kHostTimeout ||
+  return is_primary_ && (host_silence_ >= kHostTimeout ||
                         frozen_time_ >= kFrozenServerTimeout ||
                         server_silence_ >= kServerTimeout);
 }

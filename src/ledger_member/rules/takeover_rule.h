@@ -22,20 +22,17 @@ inline constexpr std::chrono::seconds kServerTimeout(8);
 // Tracks whether one other member is a primary that has become silent.
 class SilenceDetector {
  public:
-  // `server_id` changes when the server restarts. `has_marker` tells that it is
-  // a primary, and has the session of a Fence. That session may end before the
-  // server does, so the marker counts until `server_id` changes.
-  void HandleServerAnswer(const std::string& server_id, bool has_marker);
+  void HandleServerAnswer(bool is_primary);
   void HandleServerRefusal() { frozen_time_ = {}; }
   void HandleHostAnswer() { host_silence_ = {}; }
   // Returns whether it is lost. Must be called several times a second.
   bool HandleTimer(TimePoint now);
 
-  bool has_fence() const { return has_fence_; }
+  // As of its last answer.
+  bool is_primary() const { return is_primary_; }
 
  private:
-  std::string server_id_;
-  bool has_fence_ = false;
+  bool is_primary_ = false;
   Duration server_silence_{};
   Duration frozen_time_{};
   Duration host_silence_{};

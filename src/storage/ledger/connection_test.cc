@@ -190,6 +190,31 @@ TEST_P(AbsentStandbyTest, AStatementTimeoutConfirmsNoWrite) {
               HasError(absl::StatusCode::kUnavailable, ""));
 }
 
+TEST_P(AbsentStandbyTest, AMemberWithAnEmptyStandbyListConfirmsNoCommit) {
+  url_ += "%20--moeserve.requires_standby%3Don";
+  const auto insert_row = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(auto writer, postgres::Connection::Open(url_, "test"));
+    writer.RequireReplicatedReads();
+    return writer.Execute("INSERT INTO items SELECT").status();
+  };
+  std::future<absl::Status> waiting_commit =
+      std::async(std::launch::async, insert_row);
+  EXPECT_TRUE(RunUntil([&] {
+    return admin_
+               ->Execute(
+                   "SELECT FROM pg_stat_activity WHERE wait_event = "
+                   "'SyncRep' AND datname = current_database()")
+               ->GetRowCount() > 0;
+  }));
+
+  SetStandbyNames("");
+
+  const auto refusal =
+      HasError(absl::StatusCode::kUnavailable, "has waited for no standby");
+  EXPECT_THAT(waiting_commit.get(), refusal);
+  EXPECT_THAT(insert_row(), refusal);
+}
+
 INSTANTIATE_TEST_SUITE_P(Settings, AbsentStandbyTest,
                          testing::Values("client_min_messages=notice",
                                          "client_min_messages=error",

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <bit>
 #include <vector>
 
@@ -20,14 +21,22 @@ constexpr Duration kSetupTimeout = std::chrono::seconds(2);
 constexpr Duration kDefaultTimeout = std::chrono::minutes(1);
 
 // SET overrides the URL, the role, the database and the server's configuration.
+// A member has moeserve.requires_standby on its command line, so the loss of no
+// file removes it.
 constexpr const char* kDurabilitySettings =
-    "SET synchronous_commit = on; SET client_min_messages = warning";
+    "SET synchronous_commit = on; SET client_min_messages = warning; "
+    "SELECT current_setting('moeserve.requires_standby', true)";
 
 // A transaction waits for the standbys only if it has written WAL. They flush
 // the WAL in order, so the wait also covers every earlier commit.
 constexpr const char* kReplicationBarrier =
     "SELECT pg_logical_emit_message(true, 'moeserve', '') "
     "WHERE current_setting('synchronous_standby_names') <> ''";
+
+// Follows the commit, because a reload that empties the list ends all waits for
+// a standby as a success.
+constexpr const char* kStandbyListCheck =
+    "SELECT WHERE current_setting('synchronous_standby_names') <> ''";
 
 using OptionArray =
     std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)>;
@@ -128,7 +137,9 @@ absl::StatusOr<Connection> Connection::Open(ConnectionSettings settings,
   PQsetErrorVerbosity(handle, PQERRORS_TERSE);
   PQsetNoticeReceiver(handle, RecordWarning, connection.warning_.get());
   connection.set_deadline(Clock::now() + kSetupTimeout);
-  RETURN_IF_ERROR(connection.ExecuteScript(kDurabilitySettings));
+  ASSIGN_OR_RETURN(const std::vector<Result> results,
+                   connection.RunScript(kDurabilitySettings));
+  connection.requires_standby_ = results.back().GetRow(0).ReadString() == "on";
   connection.set_deadline(Clock::now() + kDefaultTimeout);
   return connection;
 }
@@ -148,10 +159,6 @@ absl::StatusOr<int64_t> Connection::ReadTimeline() {
   return result.GetRow(0).ReadInteger();
 }
 
-void Connection::RequireReplicatedReads() {
-  preconditions_.emplace_back(kReplicationBarrier);
-}
-
 absl::StatusOr<Result> Connection::Execute(const std::string& statement,
                                            const Parameters& parameters) {
   std::vector<Oid> types;
@@ -169,22 +176,44 @@ absl::StatusOr<Result> Connection::Execute(const std::string& statement,
     ASSIGN_OR_RETURN(precondition_names.emplace_back(),
                      PrepareStatement(precondition, {}));
   }
+  std::string barrier_name;
+  if (has_barrier_) {
+    ASSIGN_OR_RETURN(barrier_name, PrepareStatement(kReplicationBarrier, {}));
+  }
+  const bool has_check = has_barrier_ && requires_standby_;
+  std::string check_name;
+  if (has_check) {
+    ASSIGN_OR_RETURN(check_name, PrepareStatement(kStandbyListCheck, {}));
+  }
 
-  // The statements of a pipeline share one transaction and one round trip.
+  // The statements of a pipeline share one round trip, and those up to a
+  // PQpipelineSync() share one transaction.
   PGconn* handle = connection_.get();
-  if (PQenterPipelineMode(handle) == 0) return GetLastError();
-  for (const std::string& precondition_name : precondition_names) {
-    if (PQsendQueryPrepared(handle, precondition_name.c_str(), 0, nullptr,
-                            nullptr, nullptr, kBinaryFormat) == 0) {
-      return GetLastError();
+  const auto send_statement = [handle](const std::string& prepared_name) {
+    return PQsendQueryPrepared(handle, prepared_name.c_str(), 0, nullptr,
+                               nullptr, nullptr, kBinaryFormat) != 0;
+  };
+  const bool is_sent =
+      PQenterPipelineMode(handle) != 0 &&
+      std::ranges::all_of(precondition_names, send_statement) &&
+      PQsendQueryPrepared(handle, name.c_str(), types.size(), values.data(),
+                          lengths.data(), formats.data(), kBinaryFormat) != 0 &&
+      (!has_barrier_ || send_statement(barrier_name)) &&
+      PQpipelineSync(handle) != 0 &&
+      (!has_check ||
+       (send_statement(check_name) && PQpipelineSync(handle) != 0));
+  if (!is_sent) return GetLastError();
+  ASSIGN_OR_RETURN(std::vector<Result> results, ReadResults(has_check ? 2 : 1));
+  if (has_check) {
+    const Result& barrier = results[preconditions_.size() + 1];
+    if (barrier.GetRowCount() == 0 || results.back().GetRowCount() == 0) {
+      return MakeUnavailableError(
+          "the commit has waited for no standby, because "
+          "synchronous_standby_names is empty on a replicated ledger");
     }
+    if (on_commit_) on_commit_(barrier.GetRow(0).ReadInteger());
   }
-  if (PQsendQueryPrepared(handle, name.c_str(), types.size(), values.data(),
-                          lengths.data(), formats.data(), kBinaryFormat) == 0 ||
-      PQpipelineSync(handle) == 0) {
-    return GetLastError();
-  }
-  return ReadResults();
+  return std::move(results[preconditions_.size()]);
 }
 
 absl::StatusOr<std::string> Connection::PrepareStatement(
@@ -202,10 +231,15 @@ absl::StatusOr<std::string> Connection::PrepareStatement(
 }
 
 absl::Status Connection::ExecuteScript(const std::string& statements) {
+  return RunScript(statements).status();
+}
+
+absl::StatusOr<std::vector<Result>> Connection::RunScript(
+    const std::string& statements) {
   if (PQsendQuery(connection_.get(), statements.c_str()) == 0) {
     return GetLastError();
   }
-  return ReadResults().status();
+  return ReadResults();
 }
 
 bool IsStatementError(const absl::Status& status) {
@@ -242,8 +276,9 @@ absl::Status Connection::WaitUntilResultIsReady() {
 }
 
 // Rows arrive before the commit, so only the end of all results is a success.
-absl::StatusOr<Result> Connection::ReadResults() {
-  Result last_result(nullptr);
+absl::StatusOr<std::vector<Result>> Connection::ReadResults(
+    int transaction_count) {
+  std::vector<Result> results;
   while (true) {
     RETURN_IF_ERROR(WaitUntilResultIsReady());
     PGresult* handle = PQgetResult(connection_.get());
@@ -255,9 +290,10 @@ absl::StatusOr<Result> Connection::ReadResults() {
     Result result(handle);
     const ExecStatusType status = PQresultStatus(handle);
     if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK) {
-      last_result = std::move(result);
+      results.push_back(std::move(result));
     } else if (status != PGRES_PIPELINE_SYNC ||
-               PQexitPipelineMode(connection_.get()) == 0) {
+               (--transaction_count == 0 &&
+                PQexitPipelineMode(connection_.get()) == 0)) {
       absl::Status error = GetLastError();
       if (absl::NullSafeStringView(PQresultErrorField(
               handle, PG_DIAG_SEVERITY_NONLOCALIZED)) == "ERROR") {
@@ -270,7 +306,7 @@ absl::StatusOr<Result> Connection::ReadResults() {
   if (PQtransactionStatus(connection_.get()) != PQTRANS_IDLE) {
     return GetLastError();
   }
-  return last_result;
+  return results;
 }
 
 }  // namespace moeserve::postgres

@@ -27,7 +27,7 @@ class RowReader {
   RowReader(const PGresult* result, int row) : result_(result), row_(row) {}
 
   bool IsNextNull() const { return PQgetisnull(result_, row_, column_) != 0; }
-  int64_t ReadInteger();  // For integer and bigint.
+  int64_t ReadInteger();  // For integer, bigint and pg_lsn.
   bool ReadBool() { return ReadInteger() != 0; }
   double ReadDouble();
   std::string ReadString();  // For text and bytea.
@@ -92,8 +92,18 @@ class Connection {
 
   // A commit whose replication wait was interrupted is visible, although a
   // failover may undo it. After this call, Execute() succeeds only once the
-  // synchronous standbys have flushed every commit that its statement saw.
-  void RequireReplicatedReads();
+  // synchronous standbys have flushed every commit that its statement saw. It
+  // fails if requires_standby() and the server names none.
+  void RequireReplicatedReads() { has_barrier_ = true; }
+
+  // True if the server is a member of a replicated ledger.
+  bool requires_standby() const { return requires_standby_; }
+
+  // With requires_standby() and RequireReplicatedReads(), each successful
+  // Execute() passes an LSN that directly precedes its commit record.
+  void set_commit_observer(std::function<void(int64_t lsn)> on_commit) {
+    on_commit_ = std::move(on_commit);
+  }
 
   // Makes Execute() run `statement` first, in the same transaction.
   void AddPrecondition(std::string statement) {
@@ -123,13 +133,18 @@ class Connection {
                                                std::span<const Oid> types);
   absl::Status WaitForSocket(int16_t events);
   absl::Status WaitUntilResultIsReady();
-  absl::StatusOr<Result> ReadResults();
+  // Returns one for each statement. A pipeline ends after `transaction_count`.
+  absl::StatusOr<std::vector<Result>> ReadResults(int transaction_count = 1);
+  absl::StatusOr<std::vector<Result>> RunScript(const std::string& statements);
 
   std::unique_ptr<PrimarySearch> search_;  // Other hosts may not have answered.
   // The server's first warning. On the heap because libpq keeps its address.
   std::unique_ptr<absl::Status> warning_ = std::make_unique<absl::Status>();
   ConnectionHandle connection_;
   std::vector<std::string> preconditions_;
+  bool has_barrier_ = false;
+  bool requires_standby_ = false;
+  std::function<void(int64_t)> on_commit_;
   std::stop_token stop_token_;
   std::function<bool(Duration)> is_stale_;
   std::map<std::string, std::string> statement_names_;
