@@ -38,14 +38,20 @@ void ResetStandbys(const MemberConfig& config) {
   }
 }
 
-// See storage/ledger/functions/restores.sql.
-absl::Status SetAcceptedLossTime(SqlSession& session) {
+// See storage/ledger/functions/restores.sql. Each member that keeps its data
+// needs the time, since it may lead before a transaction has recorded it.
+absl::Status SetAcceptedLossTime(const MemberConfig& config,
+                                 const NameSet& member_names) {
   const std::string statement =
       absl::StrCat("SET moeserve.accepted_loss_time = ", GetUnixTime());
-  // ALTER SYSTEM accepts only a parameter that the session knows.
-  RETURN_IF_ERROR(session.Execute(statement));
-  RETURN_IF_ERROR(session.Execute("ALTER SYSTEM " + statement));
-  return session.Execute("SELECT pg_reload_conf()");
+  for (const std::string& name : member_names) {
+    SqlSession session(config, config.GetMember(name));
+    // ALTER SYSTEM accepts only a parameter that the session knows.
+    RETURN_IF_ERROR(session.Execute(statement));
+    RETURN_IF_ERROR(session.Execute("ALTER SYSTEM " + statement));
+    RETURN_IF_ERROR(session.Execute("SELECT pg_reload_conf()"));
+  }
+  return absl::OkStatus();
 }
 
 NameSet ListContainedMembers(const Report& candidate, const Reports& reports) {
@@ -115,9 +121,9 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
                    decision.reason);
     }
     if (decision.may_lose_data) {
-      RETURN_IF_ERROR(SetAcceptedLossTime(session));
-      RETURN_IF_ERROR(
-          StartEpoch(config, ListContainedMembers(local.report, reports)));
+      const NameSet names = ListContainedMembers(local.report, reports);
+      RETURN_IF_ERROR(SetAcceptedLossTime(config, names));
+      RETURN_IF_ERROR(StartEpoch(config, names));
     }
     if (decision.action == Action::kReset) {
       ResetStandbys(config);

@@ -3,10 +3,10 @@
 import json
 import re
 
-from harness.known_issues import check_known_issue, mark_known_issue
+from harness.load import kill_processes, wait_for_health, wait_for_status
 from harness.program import wait_until
-from harness.replicated_ledger import (check_ledger, complete_requests, kill_members, run_etcdctl,
-                                       wait_for_replication)
+from harness.replicated_ledger import (BODY, check_ledger, complete_requests, kill_members,
+                                       run_etcdctl, wait_for_replication)
 
 # All members have reported, so nothing else prevents the promotion.
 REFUSAL_PATTERN = r"commit: \S+ or \S+ or [^;]*; \S+ lacks WAL that was confirmed"
@@ -45,7 +45,6 @@ def test_two_old_disks_lead_only_if_the_loss_is_accepted(start_cluster):
     check_ledger(cluster.make_client(), kept_streams + complete_requests(cluster))
 
 
-@mark_known_issue("nothing records a commit that is newer than the position in etcd")
 def test_two_old_disks_are_noticed_before_the_position_reaches_etcd(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
     primary, standby, lagging = members = wait_for_replication(cluster)
@@ -64,9 +63,13 @@ def test_two_old_disks_are_noticed_before_the_position_reaches_etcd(start_cluste
     for member in members:
         member.start()
 
-    def is_refused():
-        return any(re.search(REFUSAL_PATTERN, member.read_log()) for member in members)
+    wait_until(lambda: "has lost commits that it confirmed" in cluster.read_logs(), "the refusal")
+    wait_for_replication(cluster)
+    client = cluster.make_client()
+    for response in [client.complete(BODY), client.request("GET", "/v1/usage")]:
+        assert response.parse_json(503)["error"]["code"] == "ledger_unavailable"
+    wait_until(lambda: client.request("GET", "/health").status == 503, "an unhealthy gateway")
 
-    wait_until(lambda: is_refused() or primary.fetch_status()["primary"], "the election")
-    with check_known_issue():
-        assert is_refused()
+    kill_processes(cluster.get_pids("gateway"))  # A restart accepts the loss.
+    wait_for_health(client)
+    wait_for_status(client, BODY, 200)

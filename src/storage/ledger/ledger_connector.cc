@@ -2,13 +2,30 @@
 
 #include <fmt/format.h>
 
+#include "absl/strings/str_split.h"
 #include "base/status_macros.h"
 #include "storage/ledger/schema.h"
 
 namespace moeserve {
+namespace {
+
+// On a primary, pg_last_wal_replay_lsn() stays where its recovery ended. It is
+// NULL after a start that needed none. An accepted loss has the ID that
+// record_accepted_loss() gives to it later.
+constexpr const char* kPrimaryPositionQuery = R"(
+  SELECT concat_ws(' ', (pg_control_system()).system_identifier,
+                   md5(get_accepted_loss_time()::text)::uuid,
+                   (SELECT string_agg(id::text, ' ') FROM restores)),
+         concat(extract(epoch FROM pg_postmaster_start_time()), ' ',
+                pg_last_wal_replay_lsn()),
+         coalesce(pg_last_wal_replay_lsn(), pg_current_wal_lsn()),
+         pg_current_wal_lsn())";
+
+}  // namespace
 
 absl::StatusOr<postgres::Connection> LedgerConnector::Open() {
   ASSIGN_OR_RETURN(postgres::Connection connection, OpenLedger(url_));
+  RETURN_IF_ERROR(RequireConfirmedCommits(connection));
   RETURN_IF_ERROR(RequirePinnedLedger(connection));
   return connection;
 }
@@ -21,6 +38,7 @@ postgres::Worker::Options LedgerConnector::GetWorkerOptions(
   options.prepare_connection = [this, migrate = options.prepare_connection](
                                    postgres::Connection& connection) {
     RETURN_IF_ERROR(migrate(connection));
+    RETURN_IF_ERROR(RequireConfirmedCommits(connection));
     return RequirePinnedLedger(connection);
   };
   return options;
@@ -47,6 +65,28 @@ absl::Status LedgerConnector::RequirePinnedLedger(
   connection.AddPrecondition(
       fmt::format("SELECT require_ledger_identity('{{{}}}')",
                   fmt::join(GetPinnedIds(), ",")));
+  return absl::OkStatus();
+}
+
+// No connection survives the loss of a commit, so each needs only one check.
+absl::Status LedgerConnector::RequireConfirmedCommits(
+    postgres::Connection& connection) {
+  if (!connection.requires_standby()) return absl::OkStatus();
+  const CommitWatermark::Commit expected = watermark_.GetLatestCommit();
+  ASSIGN_OR_RETURN(const postgres::Result result,
+                   connection.Execute(kPrimaryPositionQuery));
+  postgres::RowReader row = result.GetRow(0);
+  const PrimaryPosition primary{
+      .fork_ids = absl::StrSplit(row.ReadString(), ' '),
+      .run_id = row.ReadString(),
+      .start_lsn = row.ReadInteger(),
+      .current_lsn = row.ReadInteger()};
+  ASSIGN_OR_RETURN(CommitWatermark::Commit commit,
+                   watermark_.CheckPrimary(primary, expected));
+  connection.set_commit_observer([this, commit](int64_t lsn) mutable {
+    commit.lsn = lsn;
+    watermark_.RecordCommit(commit);
+  });
   return absl::OkStatus();
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "storage/ledger/commit_watermark.h"
 #include "storage/postgres/connection.h"
 #include "storage/postgres/worker.h"
 
@@ -18,7 +19,8 @@ namespace moeserve {
 // Opens a gateway's connections, and pins the ids of the first ledger that it
 // reaches. Each transaction on those connections is Unavailable unless its
 // ledger has one of the pinned ids, so another ledger is an outage. A ledger
-// has several ids after a restore has merged two. Thread-safe.
+// has several ids after a restore has merged two. A replicated ledger that has
+// lost a commit of these connections is an outage too. Thread-safe.
 class LedgerConnector {
  public:
   explicit LedgerConnector(std::string url)
@@ -35,11 +37,13 @@ class LedgerConnector {
 
  private:
   absl::Status RequirePinnedLedger(postgres::Connection& connection);
+  absl::Status RequireConfirmedCommits(postgres::Connection& connection);
 
   const std::string url_;
   const std::shared_ptr<postgres::PrimaryWatcher> watcher_;
   mutable std::mutex mutex_;
   std::vector<int64_t> pinned_ids_;
+  CommitWatermark watermark_;
 };
 
 // Returns true if the ledger of `connection` has one of `ledger_ids`.
