@@ -16,7 +16,6 @@
 #include "ledger_member/promotion.h"
 #include "ledger_member/restore_calls.h"
 #include "ledger_member/startup.h"
-#include "ledger_member/timeline_files.h"
 
 namespace moeserve::ledger_member {
 namespace {
@@ -109,7 +108,7 @@ CommandAction ConfigureLedgerMember(CLI::App& app) {
   add_hook("check-promotion", [](const MemberConfig& config) {
     return ExitIfFalse(CheckPromotion(config));
   });
-  add_hook("prepare-start", RemoveUnreachedTimelines);
+  add_hook("prepare-start", PrepareServerStart);
   add_hook("create-database", CreateDatabase);
   CLI::App* clone = add_hook("clone", [&values](const MemberConfig& config) {
     return ClonePrimary(config, values.connection_string);

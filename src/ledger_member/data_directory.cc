@@ -1,8 +1,10 @@
 #include "ledger_member/data_directory.h"
 
+#include "absl/strings/str_cat.h"
 #include "base/file.h"
 #include "ledger_member/backup/wal_archiver.h"
 #include "ledger_member/confirmed_position.h"
+#include "ledger_member/disk_checks.h"
 #include "ledger_member/epoch.h"
 #include "ledger_member/io/etcd_client.h"
 #include "ledger_member/io/files.h"
@@ -61,8 +63,12 @@ absl::Status FinishInterruptedClone(const MemberConfig& config) {
 absl::Status ClonePrimary(const MemberConfig& config,
                           const std::string& connection_string) {
   RETURN_IF_ERROR(PrepareNewDirectory(config));
-  if (connection_string.empty()) return absl::OkStatus();
+  if (connection_string.empty()) {
+    return absl::UnavailableError("there is no primary to clone");
+  }
   SetAsideSupersededData(config);
+  // Each attempt costs the primary a checkpoint.
+  RETURN_IF_ERROR(ProbeDisk(config));
   const fs::path directory = GetNewDirectory(config);
   // The holder of the leader key may be a candidate. A copy of it would hide
   // that this member is empty. The slot retains the WAL that is written until
@@ -77,7 +83,8 @@ absl::Status ClonePrimary(const MemberConfig& config,
                                     " target_session_attrs=primary"}}));
   if (exit_code != 0) {
     SleepFor(kCloneRetryDelay);
-    return absl::OkStatus();
+    return absl::UnavailableError(
+        absl::StrCat("pg_basebackup exited with code ", exit_code));
   }
   fs::remove(directory / kNewLedgerFile);
   if (config.HasBackups()) {

@@ -187,7 +187,7 @@ absl::StatusOr<uint64_t> FetchLeaderIndex(const MemberConfig& config,
                               !request.get_object().empty();
   if (get_key(kLeaderKey).first != primary_name || has_switchover ||
       has_setting("/pause", true) || has_setting("/fast_failover", false)) {
-    return absl::FailedPreconditionError("the leader key cannot be taken");
+    return absl::AbortedError("the leader key cannot be taken");
   }
   return get_key(kLeaderKey).second;
 }

@@ -1,24 +1,28 @@
 #include "ledger_member/monitor.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <csignal>
+#include <mutex>
+#include <utility>
 
-#include "base/file.h"
+#include "base/status_macros.h"
 #include "ledger_member/admission.h"
 #include "ledger_member/confirmed_position.h"
+#include "ledger_member/disk_checks.h"
 #include "ledger_member/epoch.h"
 #include "ledger_member/etcd_member.h"
 #include "ledger_member/fast_failover.h"
 #include "ledger_member/io/etcd_client.h"
+#include "ledger_member/io/files.h"
 #include "ledger_member/io/observer.h"
 #include "ledger_member/io/patroni_client.h"
 #include "ledger_member/io/server_processes.h"
 #include "ledger_member/io/tasks.h"
 #include "ledger_member/patroni_config.h"
+#include "ledger_member/promotion.h"
 #include "ledger_member/status_server.h"
 
 namespace moeserve::ledger_member {
@@ -46,27 +50,39 @@ class Monitor {
     using Task = absl::Status (Monitor::*)();
     for (const auto& [task, interval] :
          std::initializer_list<std::pair<Task, Duration>>{
+             {&Monitor::UpdatePatroniConfig, kMonitorPollInterval},
              {&Monitor::UpdateMember, kMonitorPollInterval},
              {&Monitor::AdmitStandbys, kAdmissionPollInterval},
              {&Monitor::PublishPosition, kSlowPollInterval},
              {&Monitor::CheckEpoch, kSlowPollInterval},
              {&Monitor::GuardLease, kMonitorPollInterval},
-             {&Monitor::ProbeDisk, kDiskPollInterval},
+             {&Monitor::WatchDisk, kDiskPollInterval},
+             {&Monitor::PublishFault, kMonitorPollInterval},
              {&Monitor::GuardDisk, Duration::zero()},
              {&Monitor::KeepEtcdLeadership, kMonitorPollInterval}}) {
       RunPeriodically(interval, std::bind_front(task, this));
     }
     StartFastFailover(config_, machine_);
     ASSIGN_OR_RETURN(status_server_,
-                     StartStatusServer(config_, observer_, clone_count_));
+                     StartStatusServer(config_, observer_, clone_count_,
+                                       [this] { return GetFault(); }));
     return absl::OkStatus();
+  }
+
+  // Fails if this member must exit, so that the others do not count it as
+  // empty.
+  absl::Status CheckEmptyState() const {
+    const State state =
+        observer_.GetObservations().Get(config_.name).report.state;
+    return state == State::kEmpty ? CheckDataIsReadable(config_)
+                                  : absl::OkStatus();
   }
 
  private:
   absl::Status UpdateMember() {
     const Observations observations = observer_.GetObservations();
-    RETURN_IF_ERROR(UpdatePatroniConfig(observations));
     const std::optional<Observation> primary = observations.FindPrimary();
+    if (primary) ForgetPromotionAttempt(config_);
     if (primary && primary->report.name != config_.name) {
       return UpdateStandby(*primary);
     }
@@ -76,10 +92,17 @@ class Monitor {
 
   // Applies this member's candidacy, and the client hosts of a newly installed
   // inventory.
-  absl::Status UpdatePatroniConfig(const Observations& observations) {
-    const Candidacy candidacy = machine_->DecideCandidacy(observations);
+  absl::Status UpdatePatroniConfig() {
+    const Candidacy candidacy =
+        machine_->DecideCandidacy(observer_.GetObservations());
+    const auto client_hosts = LoadClientHosts(config_.file);
+    {
+      // The hook of a promotion reads the same file.
+      const std::lock_guard lock(fault_mutex_);
+      config_error_ = std::string(client_hosts.status().message());
+    }
     MemberConfig config = config_;
-    ASSIGN_OR_RETURN(config.client_hosts, LoadClientHosts(config_.file));
+    config.client_hosts = client_hosts.value_or(applied_client_hosts_);
     if (candidacy == applied_candidacy_ &&
         config.client_hosts == applied_client_hosts_) {
       return absl::OkStatus();
@@ -100,7 +123,8 @@ class Monitor {
         .primary = primary,
         .local = ObserveMember(config_, local_member_, standby_session_),
         .connect_time = standby_session_.connect_time(),
-        .startup_process = FindStartupProcess(config_)};
+        .startup_process = FindStartupProcess(config_),
+        .has_data_files = !ListFileNames(config_.GetDataDirectory()).empty()};
     const StandbyActions actions =
         machine_->HandleStandbyPoll(poll, GetBootTime());
     if (actions.should_mark_caught_up) {
@@ -183,29 +207,56 @@ class Monitor {
     return absl::OkStatus();
   }
 
-  absl::Status ProbeDisk() {
-    const auto file = File::Open(config_.state_directory / "disk-probe",
-                                 O_WRONLY | O_CREAT | O_DSYNC, 0600);
-    // PostgreSQL stops by itself if its writes fail.
-    absl::Status status =
-        file.ok() ? file->WriteAt(0, std::as_bytes(std::span("\n", 1)))
-                  : file.status();
-    has_completed_write_ = true;
-    return status;
+  absl::Status WatchDisk() {
+    probe_start_time_ = GetBootTime();
+    const absl::Status status = ProbeDisk(config_);
+    if (status.ok()) has_passed_probe_ = true;
+    const std::lock_guard lock(fault_mutex_);
+    disk_error_ = std::string(status.message());
+    return absl::OkStatus();
   }
 
   absl::Status GuardDisk() {
-    has_completed_write_ = false;
+    has_passed_probe_ = false;
     SleepFor(kDiskPollInterval);
-    if (machine_->HandleDiskPoll(has_completed_write_.load(),
+    if (machine_->HandleDiskPoll(has_passed_probe_.load(),
                                  observer_.GetObservations())) {
       StopServer(config_);
       DeleteKey(config_, kLeaderKey, {{"prevValue", config_.name}});
-      spdlog::warn(
-          "stopped the primary: its disk has completed no write for {} s",
-          (kMaxStalledDiskPollCount * kDiskPollInterval).count());
+      spdlog::warn("stopped the primary: its disk has failed for {} s: {}",
+                   (kMaxStalledDiskPollCount * kDiskPollInterval).count(),
+                   GetFault());
     }
     return absl::OkStatus();
+  }
+
+  // Returns why this member cannot lead, or "".
+  std::string GetFault() {
+    const std::lock_guard lock(fault_mutex_);
+    if (!disk_error_.empty()) return disk_error_;
+    if (GetBootTime() >
+        probe_start_time_.load() + kRequestTimeout + kDiskPollInterval) {
+      return "a write to its disk does not complete";
+    }
+    return config_error_;
+  }
+
+  // Tells the operator and the other members.
+  absl::Status PublishFault() {
+    const std::string fault = GetFault();
+    if (std::exchange(logged_fault_, fault) != fault) {
+      if (fault.empty()) {
+        spdlog::info("this member can lead again");
+      } else {
+        spdlog::warn("this member cannot lead: {}", fault);
+      }
+    }
+    if (fault.empty()) {
+      fault_session_.reset();
+      return absl::OkStatus();
+    }
+    if (!fault_session_) fault_session_.emplace(config_, local_member_);
+    return fault_session_->SetMarker(kFaultMarker);
   }
 
   absl::Status KeepEtcdLeadership() {
@@ -223,7 +274,11 @@ class Monitor {
   const pid_t patroni_pid_;
   const Observer observer_{config_, kMonitorPollInterval};
   std::atomic<int> clone_count_ = 0;
-  std::atomic<bool> has_completed_write_ = false;
+  std::atomic<bool> has_passed_probe_ = false;
+  std::atomic<TimePoint> probe_start_time_ = GetBootTime();
+  std::mutex fault_mutex_;  // Guards the next two.
+  std::string disk_error_;
+  std::string config_error_;
   std::shared_ptr<void> status_server_;
 
   SharedStateMachine machine_{config_.name};
@@ -235,6 +290,8 @@ class Monitor {
   StandbyAdmitter admitter_{config_, machine_};
   SqlSession position_session_{config_, local_member_};
   WalPosition published_position_;
+  std::string logged_fault_;
+  std::optional<SqlSession> fault_session_;
 };
 
 }  // namespace
@@ -242,7 +299,10 @@ class Monitor {
 absl::Status RunMonitor(const MemberConfig& config, pid_t patroni_pid) {
   static auto* const monitor = new Monitor(config, patroni_pid);
   RETURN_IF_ERROR(monitor->Start());
-  while (getppid() == patroni_pid) SleepFor(kMonitorPollInterval);
+  while (getppid() == patroni_pid) {
+    RETURN_IF_ERROR(monitor->CheckEmptyState());
+    SleepFor(kMonitorPollInterval);
+  }
   return absl::OkStatus();
 }
 

@@ -72,17 +72,6 @@ json::array BuildAccessRules(const MemberConfig& config) {
   return rules;
 }
 
-// Patroni deletes the data directory after a failure, so the command succeeds
-// whenever that holds a database, even if the hook is killed.
-std::string FormatCloneCommand(const MemberConfig& config) {
-  return QuoteCommand(
-      {"sh", "-c",
-       FormatHook(config, "clone") + " \"$@\"; " +
-           QuoteCommand(
-               {"test", "-e", config.GetDataDirectory() / "global/pg_control"}),
-       "sh"});
-}
-
 json::value DescribeUser(const MemberConfig& config, const std::string& name,
                          Settings options = {}) {
   options.insert({{"username", name}, {"password", config.passwords.at(name)}});
@@ -139,9 +128,8 @@ json::object BuildPostgresSection(const MemberConfig& config) {
       {"pgpass", (config.state_directory / "pgpass").string()},
       {"pre_promote", FormatHook(config, "check-promotion")},
       {"create_replica_methods", json::array({"clone"})},
-      // Without no_leader, Patroni deletes the data if the leader's address has
-      // expired.
-      {"clone", json::object{{"command", FormatCloneCommand(config)},
+      // Without no_leader, the clone fails if the leader's address has expired.
+      {"clone", json::object{{"command", FormatHook(config, "clone")},
                              {"keep_data", true},
                              {"no_leader", true}}},
       {"use_pg_rewind", false},  // The monitor has a diverged member cloned.

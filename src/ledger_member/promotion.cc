@@ -5,9 +5,11 @@
 #include "absl/strings/str_join.h"
 #include "ledger_member/admission.h"
 #include "ledger_member/confirmed_position.h"
+#include "ledger_member/disk_checks.h"
 #include "ledger_member/epoch.h"
 #include "ledger_member/fast_failover.h"
 #include "ledger_member/io/etcd_client.h"
+#include "ledger_member/io/files.h"
 #include "ledger_member/io/observer.h"
 #include "ledger_member/io/tasks.h"
 #include "ledger_member/rules/state_machine.h"
@@ -26,6 +28,41 @@ constexpr std::chrono::seconds kConsentTimeout = 3 * kLeaseDuration;
 constexpr const char* kConsentKey = "consent";
 // Ends the marker of a command whose host is lost or frozen.
 constexpr const char* kConsentSessionOptions = "-c idle_session_timeout=5s";
+// How long a candidate whose promotion has failed waits for another member to
+// receive its WAL, before it tries again.
+constexpr std::chrono::seconds kHandoverTimeout(5);
+
+// Exists from a decision to promote until the monitor sees a primary.
+fs::path GetAttemptFile(const MemberConfig& config) {
+  return config.state_directory / "promotion-attempt";
+}
+
+// Tells whether the promotion of this member is expected to succeed.
+class PromotionProbe {
+ public:
+  explicit PromotionProbe(const MemberConfig& config) : config_(config) {
+    if (!fs::remove(GetAttemptFile(config))) return;
+    spdlog::warn("election: the last promotion of {} has failed", config.name);
+    probe_time_ = GetBootTime() + kHandoverTimeout;
+  }
+
+  bool CanLead() {
+    if (GetBootTime() < probe_time_) return has_passed_;
+    const absl::Status status = ProbeDisk(config_);
+    if (!status.ok() && status != last_status_) {
+      spdlog::warn("election: {}", std::string(status.message()));
+    }
+    last_status_ = status;
+    probe_time_ = GetBootTime() + kDiskPollInterval;
+    return has_passed_ = status.ok();
+  }
+
+ private:
+  const MemberConfig& config_;
+  TimePoint probe_time_;
+  bool has_passed_ = false;
+  absl::Status last_status_;
+};
 
 void ResetStandbys(const MemberConfig& config) {
   for (const Member& member : config.members) {
@@ -92,14 +129,17 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
   RETURN_IF_ERROR(RevokeAdmissions(config, session));
   ASSIGN_OR_RETURN(const auto confirmed_position,
                    FetchConfirmedPosition(config));
+  PromotionProbe probe(config);
   TimePoint promotion_time = TimePoint::max();
   std::optional<Decision> last_decision;
   while (true) {
     // Fails if this server has stopped.
     RETURN_IF_ERROR(CreateSlots(config, session));
     SleepFor(kDecisionInterval);
+    const bool can_lead = probe.CanLead();  // May block, so it comes first.
     const Observations observations = observer.GetObservations();
-    const Observation& local = observations.Get(config.name);
+    Observation local = observations.Get(config.name);
+    local.report.can_lead = can_lead;
     const Reports reports = observations.ListReports();
     const bool is_loss_accepted = local.is_loss_accepted &&
                                   observations.HasPolledAll() &&
@@ -114,8 +154,11 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
         HasUnfencedPeer(config)) {
       continue;
     }
-    // This may block, so it precedes the log line.
-    if (decision.action == Action::kPromote) DeleteKey(config, kConsentKey);
+    if (decision.action == Action::kPromote) {
+      // These may block, so they precede the log line.
+      RETURN_IF_ERROR(CreateEmptyFile(GetAttemptFile(config)));
+      DeleteKey(config, kConsentKey);
+    }
     if (decision != last_decision) {
       spdlog::info("election: {}: {}", GetActionName(decision.action),
                    decision.reason);
@@ -136,6 +179,11 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
     }
     last_decision = decision;
   }
+}
+
+void ForgetPromotionAttempt(const MemberConfig& config) {
+  std::error_code ignored_error;  // As on a read-only file system.
+  fs::remove(GetAttemptFile(config), ignored_error);
 }
 
 absl::Status AcceptDataLoss(const MemberConfig& config) {

@@ -9,6 +9,9 @@ namespace moeserve::ledger_member {
 // this member may lead. Patroni renews the leader key while this waits.
 absl::StatusOr<bool> CheckPromotion(const MemberConfig& config);
 
+// Tells the next CheckPromotion() that the last promotion has not failed.
+void ForgetPromotionAttempt(const MemberConfig& config);
+
 // Lets the reachable member with the newest WAL lead. The consent ends with
 // this process, and with the next promotion.
 absl::Status AcceptDataLoss(const MemberConfig& config);

@@ -11,12 +11,15 @@
 
 #include "base/file.h"
 #include "ledger_member/data_directory.h"
+#include "ledger_member/disk_checks.h"
 #include "ledger_member/epoch.h"
 #include "ledger_member/io/etcd_client.h"
 #include "ledger_member/io/files.h"
+#include "ledger_member/io/observer.h"
 #include "ledger_member/io/subprocess.h"
 #include "ledger_member/monitor.h"
 #include "ledger_member/patroni_config.h"
+#include "ledger_member/timeline_files.h"
 
 namespace moeserve::ledger_member {
 namespace {
@@ -29,6 +32,21 @@ keepalives_idle=5
 keepalives_interval=1
 tcp_user_timeout=10000
 )";
+
+// Patroni deletes the data directory whenever the clone command does not
+// succeed, even if it was killed or could not start. No setting prevents that.
+constexpr const char* kPatroniLauncher = R"(#!/usr/bin/python3
+if __name__ == "__main__":
+    from patroni.__main__ import main
+    from patroni.postgresql import Postgresql
+    assert Postgresql.remove_data_directory
+    Postgresql.remove_data_directory = lambda self: None
+    main()
+)";
+
+fs::path GetLauncherFile(const MemberConfig& config) {
+  return config.state_directory / "bin/patroni";
+}
 
 // Returns the shell commands that precede Patroni's calls of a program.
 Settings BuildProgramWrappers(const MemberConfig& config) {
@@ -43,12 +61,14 @@ Settings BuildProgramWrappers(const MemberConfig& config) {
       // that step, Patroni starts the server as a standby, whose recovery
       // appends nothing.
       {"postgres", "[ \"$1\" = --single ] && exit 0\n" +
-                       FormatHook(config, "prepare-start") + " || exit\nset -- \"$@\" " + QuoteCommand(BuildServerOptions(config))}};
+                       FormatHook(config, "prepare-start") +
+                       " || exit\nset -- \"$@\" " +
+                       QuoteCommand(BuildServerOptions(config))}};
 }
 
 absl::Status WriteUnsyncedScript(const fs::path& path,
                                  const std::string& text) {
-  RETURN_IF_ERROR(ReplaceFileUnsynced(path, "#!/bin/sh\n" + text));
+  RETURN_IF_ERROR(ReplaceFileUnsynced(path, text));
   fs::permissions(path, fs::perms::owner_all);
   return absl::OkStatus();
 }
@@ -64,12 +84,14 @@ absl::Status PrepareStateDirectory(const MemberConfig& config) {
     if (wrappers.contains(name)) {
       RETURN_IF_ERROR(WriteUnsyncedScript(
           directory / name,
-          absl::StrCat(wrappers.at(name), "\nexec ",
+          absl::StrCat("#!/bin/sh\n", wrappers.at(name), "\nexec ",
                        QuoteCommand({entry.path()}), " \"$@\"\n")));
     } else {
       fs::create_symlink(entry.path(), directory / name);
     }
   }
+  RETURN_IF_ERROR(
+      WriteUnsyncedScript(GetLauncherFile(config), kPatroniLauncher));
   const fs::path service_file = config.state_directory / "pg_service.conf";
   setenv("PGSERVICEFILE", service_file.c_str(), /*replace=*/1);
   setenv("PGSERVICE", "timeouts", /*replace=*/1);
@@ -122,6 +144,7 @@ absl::Status TerminateWithNextChild() {
 
 absl::Status StartMember(const MemberConfig& config) {
   umask(0077);
+  RETURN_IF_ERROR(CheckDataIsReadable(config));
   RETURN_IF_ERROR(PrepareStateDirectory(config));
   RETURN_IF_ERROR(PrepareEtcd(config));
   RETURN_IF_ERROR(WritePatroniConfig(config, Candidacy()));
@@ -133,13 +156,31 @@ absl::Status StartMember(const MemberConfig& config) {
   const pid_t monitor_pid = fork();
   if (monitor_pid < 0) return DescribeSystemError("start the monitor");
   if (monitor_pid > 0) {
-    execl("/usr/bin/patroni", "patroni", GetPatroniConfigFile(config).c_str(),
-          nullptr);
-    return DescribeSystemError("run /usr/bin/patroni");
+    execl(GetLauncherFile(config).c_str(), "patroni",
+          GetPatroniConfigFile(config).c_str(), nullptr);
+    return DescribeSystemError("run Patroni");
   }
   // Frees the monitor's port before the next start.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   return RunMonitor(config, patroni_pid);
+}
+
+absl::Status PrepareServerStart(const MemberConfig& config) {
+  // With the most WAL, this member would keep the others out of Patroni's race,
+  // and it may be unable to send that WAL to them.
+  if (const absl::Status status = ProbeDisk(config); !status.ok()) {
+    Reports reports;
+    for (const Member& peer : config.ListPeers()) {
+      SqlSession session(config, peer);
+      reports.push_back(ObserveMember(config, peer, session).report);
+    }
+    if (HasSuccessor(config.name, reports)) {
+      return absl::FailedPreconditionError(
+          absl::StrCat("PostgreSQL stays down until another member leads: ",
+                       status.message()));
+    }
+  }
+  return RemoveUnreachedTimelines(config);
 }
 
 }  // namespace moeserve::ledger_member

@@ -10,6 +10,9 @@ namespace moeserve::ledger_member {
 // manager restarts both. Returns only after an error, or in the child.
 absl::Status StartMember(const MemberConfig& config);
 
+// Precedes each start of PostgreSQL, and prevents it by an error.
+absl::Status PrepareServerStart(const MemberConfig& config);
+
 }  // namespace moeserve::ledger_member
 
 #endif  // MOESERVE_LEDGER_MEMBER_STARTUP_H_

@@ -69,15 +69,21 @@ std::pair<json::object, bool> BuildStatus(const std::string& local_name,
 
 absl::StatusOr<std::shared_ptr<void>> StartStatusServer(
     const MemberConfig& config, const Observer& observer,
-    const std::atomic<int>& clone_count) {
+    const std::atomic<int>& clone_count,
+    std::function<std::string()> get_fault) {
   return StartBackgroundServer(
       config, config.GetLocalMember().monitor_port, /*has_tls=*/false,
-      [&, view = WatchEtcd(config, observer)](const HttpRequest& request) {
+      [&, view = WatchEtcd(config, observer),
+       get_fault = std::move(get_fault)](const HttpRequest& request) {
         if (request.target != "/status" && request.target != "/health") {
           return HttpResponse{.status = 404};
         }
         auto [status, is_healthy] =
             BuildStatus(config.name, observer.GetObservations(), *view);
+        if (const std::string fault = get_fault(); !fault.empty()) {
+          status["fault"] = fault;
+          is_healthy = false;
+        }
         status["clone_count"] = clone_count.load();
         std::error_code error;
         const fs::space_info space = fs::space(config.state_directory, error);

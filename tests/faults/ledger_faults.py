@@ -8,6 +8,7 @@ import signal
 import time
 
 from faults import network
+from harness import disk_faults
 from harness.client import Client
 from harness.deployment import try_get_json
 
@@ -107,5 +108,16 @@ def replace_disk(ledger, member, generator, log):
     yield
 
 
-FAULTS = {"kill_unit": signal_unit, "freeze_unit": signal_unit} | dict.fromkeys(
+def fill_disk(ledger, member, generator, log):
+    """With 12 MiB left, PostgreSQL runs until it needs a new WAL segment."""
+    log["free_bytes"] = generator.choice([0, 12 << 20])
+    return disk_faults.fill_disk(member.host, log["free_bytes"])
+
+
+FAULTS = {
+    "kill_unit": signal_unit, "freeze_unit": signal_unit, "full_disk": fill_disk,
+    "slow_disk": lambda ledger, member, *_: disk_faults.delay_syncs(member.host),
+    "unreadable_disk": lambda ledger, member, *_: disk_faults.deny_reads(member.host),
+    "failed_promotion": lambda ledger, member, *_: disk_faults.fail_promotions(member.host),
+} | dict.fromkeys(
     ["old_disk", "empty_disk", "old_disk_in_quorum", "empty_disk_in_quorum"], replace_disk)

@@ -31,6 +31,9 @@ ALL_FAULTS += TOTAL_FAULTS
 REPLICA_FAULTS = [("postgres", kind) for kind in (
     "cut_link", "kill_unit", "freeze_unit", "old_disk", "empty_disk", "old_disk_in_quorum",
     "empty_disk_in_quorum")]
+# These need one too. No glob pattern selects them, so the schedules of earlier seeds stay the same.
+DISK_FAULTS = [("postgres", kind) for kind in (
+    "full_disk", "slow_disk", "unreadable_disk", "failed_promotion")]
 # Makes passes too slow for the gap limit, so that streams migrate. No glob pattern selects it.
 SLOW_FAULT = ("orchestrator", "slow")
 UPGRADE_ORDER = ("controller", "expert-host", "orchestrator", "gateway")

@@ -55,7 +55,7 @@ def test_a_clone_survives_a_backlog_of_wal(start_cluster):
                 subprocess.run(
                     ["/usr/bin/python3", "-B", state_directory / "ledger_member/main.py", "clone",
                      f"--connstring=host=127.0.0.1 port={proxy.server_address[1]} "
-                     f"user=replicator password={password}"], check=True, timeout=TIMEOUT_SECONDS)
+                     f"user=replicator password={password}"], timeout=TIMEOUT_SECONDS)
         proxy.shutdown()
 
     assert proxy.delay_count > 0

@@ -145,10 +145,11 @@ absl::StatusOr<MemberResponse> SendRequest(const MemberConfig& config,
 
 absl::Status ProbePort(const std::string& host, uint16_t port,
                        Duration timeout) {
-  return CatchExceptions([&] {
+  const absl::Status status = CatchExceptions([&] {
     BlockingConnection().Connect(
         {.host = host, .port = port, .timeout = timeout});
   });
+  return status.ok() ? status : absl::UnavailableError(status.message());
 }
 
 std::string FormatQuery(const Settings& parameters) {

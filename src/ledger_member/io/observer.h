@@ -16,6 +16,7 @@ namespace moeserve::ledger_member {
 inline constexpr const char* kCaughtUpMarker = "moeserve-caught-up";
 inline constexpr const char* kLossAcceptedMarker = "moeserve-loss-accepted";
 inline constexpr const char* kPrimaryLostMarker = "moeserve-primary-lost";
+inline constexpr const char* kFaultMarker = "moeserve-cannot-lead";
 // In the data directory; see Report::is_new.
 inline constexpr const char* kNewLedgerFile = "moeserve-new-ledger";
 

@@ -19,10 +19,17 @@ void SleepFor(Duration duration) { std::this_thread::sleep_for(duration); }
 
 void RunPeriodically(Duration interval, std::function<absl::Status()> step) {
   std::thread([interval, step = std::move(step)] {
+    absl::Status last_status;
     while (true) {
-      if (const absl::Status status = CatchExceptions(step); !status.ok()) {
-        spdlog::debug("{}", status.ToString());
+      const absl::Status status = CatchExceptions(step);
+      if (!status.ok()) {
+        const bool is_routine =
+            status == last_status || absl::IsUnavailable(status) ||
+            absl::IsDeadlineExceeded(status) || absl::IsAborted(status);
+        spdlog::log(is_routine ? spdlog::level::debug : spdlog::level::warn,
+                    "{}", std::string(status.message()));
       }
+      last_status = status;
       SleepFor(interval);
     }
   }).detach();

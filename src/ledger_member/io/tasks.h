@@ -15,8 +15,9 @@ TimePoint GetBootTime();
 void SleepFor(Duration duration);
 
 // Calls `step` on a thread of its own until the process exits, with `interval`
-// between the calls. A step that fails is only repeated: servers are often
-// restarting or unreachable. What `step` refers to must never be destroyed.
+// between the calls. A step that fails is repeated. Each new error is a
+// warning, except those of a server that is restarting or unreachable and those
+// of a lost race. What `step` refers to must never be destroyed.
 void RunPeriodically(Duration interval, std::function<absl::Status()> step);
 
 }  // namespace moeserve::ledger_member

@@ -275,6 +275,12 @@ class StepLister {
 
   bool MayLead(unsigned silent_mask) const {
     Reports reports = BuildReports(world_, silent_mask);
+    for (Report& report : reports) {
+      if (model_.reports_unreadable_disk_as_empty &&
+          report.state == State::kUnreachable) {
+        report.state = State::kEmpty;
+      }
+    }
     if (HasDisk(node_)) return model_.may_promote(reports[index_], reports);
     // By symmetry, any member may be the first.
     std::rotate(reports.begin(), reports.begin() + index_, reports.end());

@@ -16,11 +16,13 @@ namespace moeserve::ledger_member {
 //
 // A member that is frozen, cut off or gone takes no step and gives no report,
 // for any length of time. Restarts happen in every order, and Action::kReset
-// equals an intact restart. etcd is arbitrary: any standby may be a candidate
-// or follow one at any time, and the record of the ledger's creation may be
-// lost. An acknowledgement is a bare LSN, which a diverged standby sends too.
-// The model assumes that no standby starts to follow a deposed primary, which
-// the lease ensures, and that a decision and its promotion are one step.
+// equals an intact restart. So does a promotion that fails, before or after its
+// first record. A member with a full or slow disk reports, but receives no
+// record for any length of time. etcd is arbitrary: any standby may be a
+// candidate or follow one at any time, and the record of the ledger's creation
+// may be lost. An acknowledgement is a bare LSN, which a diverged standby sends
+// too. The model assumes that no standby starts to follow a deposed primary,
+// which the lease ensures, and that a decision and its promotion are one step.
 
 inline constexpr int kNodeCount = 3;
 inline constexpr int kNoNode = -1;
@@ -88,6 +90,8 @@ struct Model {
   bool has_replaced_hosts = false;
   // A commit that they erase no longer counts.
   bool has_simultaneous_disk_faults = false;
+  // A member that cannot read its disk for a while otherwise gives no report.
+  bool reports_unreadable_disk_as_empty = false;
   bool deletes_after_failed_rewind = false;
   bool keeps_unreached_timelines = false;
   // After a takeover within the lease, the deposed primary may regain the

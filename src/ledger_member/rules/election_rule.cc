@@ -71,6 +71,22 @@ bool AreAllOthersIn(State state, const std::string& name,
   });
 }
 
+// Patroni lets no member race while another has more WAL. So a candidate that
+// cannot lead keeps the leader key, and thus its followers, until one has all.
+Decision DecideHandover(const std::string& name, const WalPosition& position,
+                        const Reports& reports) {
+  for (const Report& report : reports) {
+    if (report.name != name && report.can_lead && report.position &&
+        !position.IsNewerThan(*report.position)) {
+      return {Action::kYield, absl::StrCat(name, " cannot lead, and ",
+                                           report.name, " has its WAL")};
+    }
+  }
+  return {
+      Action::kWait,
+      name + " cannot lead (see its log), and no member that can has its WAL"};
+}
+
 }  // namespace
 
 bool WalPosition::IsNewerThan(const WalPosition& other) const {
@@ -106,6 +122,7 @@ Decision DecidePromotion(const Report& candidate, const Reports& reports,
     return {Action::kWait, absl::StrJoin(states, "; ")};
   }
   const WalPosition& position = *candidate.position;
+  if (!candidate.can_lead) return DecideHandover(name, position, reports);
   const bool is_behind =
       confirmed_position && !position.Contains(*confirmed_position);
   if (candidate.is_new && !is_behind &&
@@ -146,6 +163,13 @@ Decision DecidePromotion(const Report& candidate, const Reports& reports,
       .action = Action::kPromote,
       .reason = "the operator accepts data loss: " + absl::StrJoin(risks, "; "),
       .may_lose_data = true};
+}
+
+bool HasSuccessor(const std::string& name, const Reports& reports) {
+  return AreAllOthersIn(State::kStandby, name, reports) &&
+         std::ranges::any_of(reports, [&](const Report& report) {
+           return report.name != name && report.can_lead;
+         });
 }
 
 bool MayCreateLedger(const std::string& name, const Reports& reports) {
@@ -191,6 +215,9 @@ bool HasDiverged(const WalPosition& position,
 const Report& FindNewest(const Reports& reports) {
   return *std::ranges::max_element(
       reports, [](const Report& left, const Report& right) {
+        if (left.position == right.position) {
+          return !left.can_lead && right.can_lead;
+        }
         return right.position.value_or(WalPosition())
             .IsNewerThan(left.position.value_or(WalPosition()));
       });

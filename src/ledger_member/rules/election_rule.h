@@ -63,6 +63,9 @@ struct Report {
   NameSet upstream_names;
   // Has created the ledger, and has never admitted a standby.
   bool is_new = false;
+  // False if its promotion would fail, as on a full disk. It still supports
+  // other candidates, and sends its WAL to them.
+  bool can_lead = true;
 };
 
 // One for each configured member, in the order of the configuration.
@@ -71,7 +74,7 @@ using Reports = std::vector<Report>;
 enum class Action : uint8_t {
   kPromote,
   kWait,
-  kYield,  // Release the leader key to a member with newer WAL.
+  kYield,  // Release the leader key to a better candidate.
   kReset,  // Turn each kStandby into kRestarted, and decide again.
 };
 
@@ -91,6 +94,10 @@ Decision DecidePromotion(
     const Report& candidate, const Reports& reports,
     bool is_loss_accepted = false,
     const std::optional<WalPosition>& confirmed_position = std::nullopt);
+
+// Returns whether the other members can elect one of themselves while `name` is
+// down.
+bool HasSuccessor(const std::string& name, const Reports& reports);
 
 // Applies to an empty member. That etcd knows no ledger is no evidence, because
 // empty hosts form a new etcd cluster.
@@ -117,7 +124,8 @@ bool MayAdmit(const Report& standby, const WalPosition& primary_position,
 bool HasDiverged(const WalPosition& position,
                  const WalPosition& primary_position);
 
-// Returns the first of those with the most WAL. `reports` must not be empty.
+// Returns the first of those with the most WAL, and prefers one that can lead.
+// `reports` must not be empty.
 const Report& FindNewest(const Reports& reports);
 
 // Returns the reason that the status page gives while there is no primary.

@@ -28,6 +28,45 @@ bool ElectsPrimary(const Reports& reports) {
   });
 }
 
+// Like ElectsPrimary(), but the member `index` cannot lead. If it wins the
+// race, the others receive the WAL that continues theirs, and race again once
+// it yields.
+bool ElectsPrimaryBeside(Reports reports, int index) {
+  Report& faulty = reports[index];
+  faulty.can_lead = false;
+  const auto races = [&](const Report& report) {
+    return report.position && !ShouldLeaveRace(report, reports);
+  };
+  const auto may_win = [&](const Report& report) {
+    return races(report) &&
+           std::ranges::none_of(reports, [&](const Report& other) {
+             return races(other) && other.position->lsn > report.position->lsn;
+           });
+  };
+  const auto decide = [&](const Report& candidate) {
+    for (Report& report : reports) report.upstream_names = {candidate.name};
+    return DecidePromotion(candidate, reports).action;
+  };
+  if (may_win(faulty)) {
+    if (decide(faulty) == Action::kWait) {
+      for (Report& report : reports) {
+        if (report.position &&
+            !HasDiverged(*report.position, *faulty.position)) {
+          report.position = faulty.position;
+        }
+      }
+    }
+    if (decide(faulty) != Action::kYield) return false;
+  }
+  int winner_count = 0;
+  for (const Report& report : reports) {
+    if (&report == &faulty || !may_win(report)) continue;
+    ++winner_count;
+    if (decide(report) != Action::kPromote) return false;
+  }
+  return winner_count > 0;
+}
+
 // Has only true acknowledgements, which the tests of the admission rule show
 // separately.
 Model BuildElectionModel(int max_commit_count, int max_promotion_count) {
@@ -78,6 +117,45 @@ TEST(ElectionModelTest, LossOfOnlyThePrimaryElectsAnother) {
     ASSERT_TRUE(ElectsPrimary(BuildReports(world, 1U << world.latest_primary)));
   }
   EXPECT_GT(healthy_count, 0);
+}
+
+TEST(ElectionModelTest, MemberThatCannotLeadNeverResetsOrPromotes) {
+  for (const World& world : GetElectionWorlds()) {
+    Reports reports = BuildReports(world);
+    for (Report candidate : reports) {
+      candidate.can_lead = false;
+      ASSERT_THAT(DecidePromotion(candidate, reports, true).action,
+                  testing::AnyOf(Action::kWait, Action::kYield));
+    }
+  }
+}
+
+// The full restart also stands for a reset and a failed promotion.
+TEST(ElectionModelTest, MemberThatCannotLeadHandsOverItsWal) {
+  int healthy_count = 0;
+  for (const World& world : GetElectionWorlds()) {
+    // A diverged standby can receive no WAL.
+    if (std::ranges::count_if(world.nodes, [&](const Node& node) {
+          return node.state == State::kStandby &&
+                 world.nodes[world.latest_primary].wal.starts_with(node.wal);
+        }) != 2) {
+      continue;
+    }
+    ++healthy_count;
+    for (int index = 0; index < kNodeCount; ++index) {
+      ASSERT_TRUE(ElectsPrimaryBeside(BuildReportsAfterRestart(world), index));
+      ASSERT_TRUE(ElectsPrimaryBeside(
+          BuildReports(world, 1U << world.latest_primary), index));
+    }
+  }
+  EXPECT_GT(healthy_count, 0);
+}
+
+TEST(ElectionModelTest, RejectsCountingUnreadableDiskAsEmpty) {
+  Model model = BuildElectionModel(2, 1);
+  model.reports_unreadable_disk_as_empty = true;
+
+  EXPECT_NE(Explore(model).loss_trace, "");
 }
 
 TEST(ElectionModelTest, TakeoverLosesCommitOnlyWithoutFence) {

@@ -215,5 +215,19 @@ TEST(TakeoverRuleTest, NeedsAllStandbysAndTheNewestWal) {
   EXPECT_FALSE(MayTakeOver("c", "a", observations));
 }
 
+TEST(TakeoverRuleTest, StandbyThatCannotLeadTakesOverOnlyWithMoreWal) {
+  const Observation standby{
+      .report = {"b", State::kStandby, WalPosition{.lsn = 1}, {"a"}},
+      .has_lost_primary = true};
+  Observations observations{{{{"a"}}, standby, standby}};
+  observations.members[1].report.can_lead = false;
+  observations.members[2].report.name = "c";
+  EXPECT_FALSE(MayTakeOver("b", "a", observations));
+  EXPECT_TRUE(MayTakeOver("c", "a", observations));
+
+  observations.members[1].report.position = WalPosition{.lsn = 2};
+  EXPECT_TRUE(MayTakeOver("b", "a", observations));
+}
+
 }  // namespace
 }  // namespace moeserve::ledger_member

@@ -39,8 +39,9 @@ StandbyActions MemberStateMachine::HandleStandbyPoll(const StandbyPoll& poll,
                                                      TimePoint now) {
   const Report& local = poll.local.report;
   const Report& primary = poll.primary.report;
-  if (local.state == State::kPrimary || local.state == State::kEmpty ||
-      local.state == State::kUnreachable) {
+  // Patroni clones by itself only into a directory without files.
+  if (local.state == State::kPrimary || local.state == State::kUnreachable ||
+      (local.state == State::kEmpty && !poll.has_data_files)) {
     progress_.Reset();
     return {};
   }
@@ -94,18 +95,17 @@ void MemberStateMachine::HandleSilenceTimer(TimePoint now) {
   }
 }
 
-bool MemberStateMachine::HandleDiskPoll(bool has_completed_write,
+bool MemberStateMachine::HandleDiskPoll(bool has_passed_probe,
                                         const Observations& observations) {
   stalled_disk_poll_count_ =
-      has_completed_write ? 0 : stalled_disk_poll_count_ + 1;
+      has_passed_probe ? 0 : stalled_disk_poll_count_ + 1;
   // Unless the others can elect a successor, stopping would prolong the outage.
+  const Reports reports = observations.ListReports();
   return stalled_disk_poll_count_ >= kMaxStalledDiskPollCount &&
-         std::ranges::all_of(observations.ListReports(),
-                             [&](const Report& report) {
-                               return report.name == name_ ||
-                                      (report.state == State::kStandby &&
-                                       report.FollowsOnly(name_));
-                             });
+         HasSuccessor(name_, reports) &&
+         std::ranges::all_of(reports, [&](const Report& report) {
+           return report.name == name_ || report.FollowsOnly(name_);
+         });
 }
 
 bool MemberStateMachine::HandleEtcdProbe(bool has_succeeded,

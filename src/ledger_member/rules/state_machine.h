@@ -40,6 +40,7 @@ struct StandbyPoll {
   // Of the session that observed `local`, and that carries the mark.
   TimePoint connect_time;
   std::optional<StartupProcess> startup_process;
+  bool has_data_files = false;
 };
 
 struct StandbyActions {
@@ -72,8 +73,7 @@ class MemberStateMachine {
 
   // Returns true if the primary must stop and release the leader key. Patroni
   // only reads from the disk, and would renew the lease for ever.
-  bool HandleDiskPoll(bool has_completed_write,
-                      const Observations& observations);
+  bool HandleDiskPoll(bool has_passed_probe, const Observations& observations);
 
   // Returns true if the local etcd should take the leadership. A leader that
   // loses some packets keeps its role, but commits too slowly for the primary

@@ -83,8 +83,29 @@ TEST(MemberStateMachineTest, HungDiskStopsPrimaryOnlyIfSuccessorCanBeElected) {
   }
   EXPECT_TRUE(machine.HandleDiskPoll(false, observations));
 
+  observations.members[1].report.can_lead = false;
+  EXPECT_TRUE(machine.HandleDiskPoll(false, observations));
+  observations.members[2].report.can_lead = false;
+  EXPECT_FALSE(machine.HandleDiskPoll(false, observations));
+
+  observations = MakeHealthyObservations();
   observations.members[2].report.state = State::kRestarted;
   EXPECT_FALSE(machine.HandleDiskPoll(false, observations));
+}
+
+TEST(MemberStateMachineTest, EmptyMemberIsClonedOnlyIfItHasFiles) {
+  for (const bool has_data_files : {false, true}) {
+    MemberStateMachine machine("b");
+    StandbyPoll poll = MakeStandbyPoll(1, 0);
+    poll.local = {{"b", State::kEmpty}};
+    poll.has_data_files = has_data_files;
+    bool is_cloned = false;
+    for (int index = 0; index < 60; ++index) {
+      is_cloned |= !machine.HandleStandbyPoll(poll, TimePoint(index * 1s))
+                        .clone_reason.empty();
+    }
+    EXPECT_EQ(is_cloned, has_data_files);
+  }
 }
 
 TEST(MemberStateMachineTest, TakesEtcdLeadershipOnlyAsPrimaryOfStableCluster) {

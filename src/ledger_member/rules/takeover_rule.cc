@@ -23,8 +23,8 @@ bool SilenceDetector::HandleTimer(TimePoint now) {
   frozen_time_ += elapsed;
   host_silence_ += elapsed;
   return is_primary_ && (host_silence_ >= kHostTimeout ||
-                        frozen_time_ >= kFrozenServerTimeout ||
-                        server_silence_ >= kServerTimeout);
+                         frozen_time_ >= kFrozenServerTimeout ||
+                         server_silence_ >= kServerTimeout);
 }
 
 std::string FindConfiguredUpstream(NameSet upstream_names) {
@@ -47,7 +47,8 @@ bool MayTakeOver(const std::string& name, const std::string& primary_name,
     reports.push_back(member.report);
     reports.back().upstream_names = {name};
   }
-  const Report& newest = FindNewest(reports);
+  Report newest = FindNewest(reports);
+  newest.can_lead = true;  // Otherwise it takes the key to hand over its WAL.
   return newest.name == name &&
          DecidePromotion(newest, reports).action == Action::kPromote;
 }

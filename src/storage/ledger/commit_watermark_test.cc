@@ -9,7 +9,8 @@ namespace {
 class CommitWatermarkTest : public testing::Test {
  protected:
   void SetUp() override {
-    ASSERT_OK_AND_ASSIGN(first_commit_, CheckPrimary({{"ledger"}, "a", 10, 20}));
+    ASSERT_OK_AND_ASSIGN(first_commit_,
+                         CheckPrimary({{"ledger"}, "a", 10, 20}));
     first_commit_.lsn = 50;
     watermark_.RecordCommit(first_commit_);
   }

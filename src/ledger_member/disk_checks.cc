@@ -1,0 +1,58 @@
+#include "ledger_member/disk_checks.h"
+
+#include <fcntl.h>
+
+#include "absl/strings/str_cat.h"
+#include "base/file.h"
+#include "base/status_macros.h"
+#include "ledger_member/io/sql_session.h"
+#include "ledger_member/io/tasks.h"
+#include "ledger_member/rules/wal_history.h"
+
+namespace moeserve::ledger_member {
+namespace {
+
+// A promotion and the first admission each take a WAL segment. The third covers
+// all other files. To allocate them would take space that PostgreSQL may need.
+constexpr uint64_t kMinFreeBytes = 3 * kWalSegmentBytes;
+
+}  // namespace
+
+absl::Status ProbeDisk(const MemberConfig& config) {
+  const TimePoint start_time = GetBootTime();
+  const fs::path path = config.state_directory / "disk-probe";
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_WRONLY | O_CREAT, 0600));
+  RETURN_IF_ERROR(file.WriteAt(0, std::as_bytes(std::span("\n", 1))));
+  RETURN_IF_ERROR(file.Sync());
+  std::error_code error;
+  fs::remove(path, error);  // So the next probe needs an inode and a block.
+  const fs::space_info space = fs::space(config.state_directory, error);
+  if (error) return absl::ErrnoToStatus(error.value(), path.string());
+  if (space.available < kMinFreeBytes) {
+    return absl::ResourceExhaustedError(
+        absl::StrCat(config.state_directory.string(), " has less than ",
+                     kMinFreeBytes >> 20, " MiB of free space"));
+  }
+  if (GetBootTime() > start_time + kRequestTimeout) {
+    return absl::DeadlineExceededError(
+        absl::StrCat("a write to ", path.string(), " took over ",
+                     kRequestTimeout.count(), " s"));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckDataIsReadable(const MemberConfig& config) {
+  const fs::path directory = config.GetDataDirectory();
+  for (const absl::Status& status :
+       {File::Open(directory, O_RDONLY).status(),
+        ReadFile(directory / "PG_VERSION").status(),
+        ReadFile(directory / "global/pg_control").status()}) {
+    if (status.ok() || absl::IsNotFound(status)) continue;
+    return absl::FailedPreconditionError(absl::StrCat(
+        status.message(),
+        "; repair the data directory, or move it away to clone the primary"));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace moeserve::ledger_member
