@@ -15,11 +15,7 @@ namespace {
 Settings BuildFixedParameters(const MemberConfig& config) {
   // The details of an error may quote a prompt.
   Settings parameters = {{"log_error_verbosity", "terse"}};
-  if (config.has_postgres_tls) {
-    parameters.insert({{"ssl", "on"},
-                       {"ssl_cert_file", config.certificate_file},
-                       {"ssl_key_file", config.key_file}});
-  }
+  if (config.has_postgres_tls) parameters["ssl"] = "on";
   if (config.HasBackups()) {
     // Without pgBackRest, retained WAL would fill the disk. Patroni runs the
     // command without a shell on a crashed primary, where it fails, as it
@@ -51,6 +47,11 @@ Settings BuildRequiredParameters(const MemberConfig& config) {
       {"autovacuum_naptime", "5s"},
       {"unix_socket_directories",
        config.HasBackups() ? config.state_directory : ""}};
+  // A reload without these keeps the loaded certificate.
+  if (config.has_postgres_tls) {
+    parameters.insert({{"ssl_cert_file", config.certificate_file},
+                       {"ssl_key_file", config.key_file}});
+  }
   parameters.merge(BuildFixedParameters(config));
   return parameters;
 }
