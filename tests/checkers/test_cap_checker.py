@@ -4,7 +4,8 @@ import copy
 
 import pytest
 
-from faults.cap_checks import check_capped_tenants
+from faults.cap_checks import (check_capped_tenants, count_crossing_delivery,
+                               count_largest_delivery, list_requests)
 from faults.check import add_capped_references
 from faults.history import FaultLog
 from faults.testing import run_harness
@@ -41,6 +42,25 @@ def test_catches_a_bill_above_the_cap(history, tenant):
     assert find_violated_rules(history, tenant) == {"cap_exceeded"}
 
 
+def test_catches_an_excess_of_the_whole_crossing_delivery(history, tenant):
+    tenant["usage"]["expert_calls"] = tenant["cap"] + count_crossing_delivery(
+        list_requests(tenant), count_largest_delivery)
+    assert find_violated_rules(history, tenant) == {"cap_exceeded"}
+
+
 def test_catches_a_final_error_below_the_cap(history, tenant):
     tenant["cap"] = tenant["usage"]["expert_calls"] + 1
     assert find_violated_rules(history, tenant) == {"refused_below_cap"}
+
+
+def test_catches_a_stream_that_ends_without_its_cap_error(history):
+    tenants = copy.deepcopy(history.run["capped_tenants"])
+    for request in [request for tenant in tenants for request in tenant["requests"]]:
+        for log in request["exchanges"]:
+            log["events"] = [event for event in log["events"] if "position" in event[1]]
+            if "insufficient_quota" in (log["content"] or ""):
+                log.update(status=None, content=None)
+
+    rules = set().union(*(find_violated_rules(history, tenant) for tenant in tenants))
+
+    assert {"silent_ending", "never_completed"} <= rules

@@ -198,12 +198,50 @@ def test_error_event_needs_a_cause(node, kind, error_code, expected_rules):
                                faults=[make_fault(node, kind, 99, 110)]) == expected_rules
 
 
+def make_throttled_post(**fields):
+    return make_exchange("post", 99.9, error_code="rate_limit_exceeded", end_time=100.3) | fields
+
+
 @pytest.mark.parametrize("tenant, body, expected_rules", [
     (-1, {"logprobs": 2}, set()), (0, {"logprobs": 2}, {"interrupted"}), (-1, {}, {"interrupted"})])
-def test_only_a_reread_of_logprobs_may_be_throttled(tenant, body, expected_rules):
-    reread = make_exchange("resume", 101, error_code="rate_limit_exceeded")
-    assert find_violated_rules(make_stream(), reread, tenant=tenant,
+def test_only_a_follower_with_logprobs_may_be_throttled(tenant, body, expected_rules):
+    assert find_violated_rules(make_throttled_post(), make_stream(), tenant=tenant,
                                body={"stream": True} | body) == expected_rules
+
+
+@pytest.mark.parametrize("throttled, other", [
+    (make_throttled_post(kind="resume"), make_stream()),
+    (make_throttled_post(), make_exchange("post", 100, range(TOKEN_COUNT - 1))),
+    (make_throttled_post(), make_exchange("post", 101, range(TOKEN_COUNT)))])
+def test_quota_ends_no_stream_of_an_owner(throttled, other):
+    assert "interrupted" in find_violated_rules(throttled, other, tenant=-1,
+                                                body={"stream": True, "logprobs": 2})
+
+
+@pytest.mark.parametrize("other_count, expected_rules", [(0, ["interrupted"]), (1, [])])
+def test_follower_is_throttled_only_with_all_slots_taken(other_count, expected_rules):
+    check = StreamQuotaCheck(FaultLog([]))
+    check.add_request(make_request(make_throttled_post(), make_stream(), tenant=-2,
+                                   body={"stream": True, "logprobs": 2}))
+    for _ in range(other_count):
+        check.add_request(make_request(make_stream(), tenant=-2))
+    assert [rule for rule, _ in check.check(gateway_count=1)] == expected_rules
+
+
+@pytest.mark.parametrize("may_reach_cap, wait_seconds, other_gap, faults, expected_rules", [
+    (False, 0.6, 0, [], {"gap (no fault)"}),
+    (True, 4.9, 0, [], set()),
+    (True, 6, 0, [], {"wait for a free grant"}),
+    (True, 6, 3, [], set()),
+    (False, 20, 0, [make_fault("postgres", "freeze", 100, 115)], set()),
+    (True, 30, 0, [make_fault("postgres", "freeze", 100, 115)], {"wait for a free grant"}),
+    (True, 70, 0, [make_fault("gateway-1", "empty_disk", 100, 101)], {"wait for a grant"})])
+def test_capped_stream_waits_only_while_a_grant_is_held(may_reach_cap, wait_seconds, other_gap,
+                                                        faults, expected_rules):
+    request = make_request(make_stream({3: wait_seconds}), may_reach_cap=may_reach_cap)
+    request.capped_requests = [request, make_request(make_stream({3: other_gap}))]
+    assert expected_rules == {rule for rule, _ in time_checks.check_request_times(
+        TimeBounds(FaultLog(faults)), request)}
 
 
 @pytest.mark.parametrize("kind", ["kill", "partition"])

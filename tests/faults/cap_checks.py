@@ -2,9 +2,9 @@
 
 import itertools
 
-from faults import ledger_checks, stream_checks
+from faults import ledger_checks, stream_checks, time_checks
 from faults.history import Request
-from harness.expectations import count_expert_calls
+from harness.expectations import EXPERTS_PER_TOKEN, LAYER_COUNT, count_expert_calls
 
 
 def is_cap_error(error):
@@ -30,6 +30,26 @@ def check_statuses(tenant, request, fault_log):
             yield "unexpected_status", f"got {response.status}: {response.content}"
 
 
+def may_lack_grant(request, fault_log):
+    """Whether a lost spool has kept the reservation for which the request was last refused."""
+    return request.may_reach_cap and any(
+        response.status == 429 for response in request.attempts[-2:]) and (
+        not fault_log.is_known or any(fault["kind"] == "empty_disk" for fault in fault_log.faults))
+
+
+def check_progress(tenant, request, fault_log, bounds):
+    """The rules that need no reference tokens. `bounds` is None without the time rules."""
+    yield from check_statuses(tenant, request, fault_log)
+    yield from stream_checks.check_interrupted_endings(request, fault_log)
+    # A client does not repeat a 401, which check_statuses() has judged.
+    if not may_lack_grant(request, fault_log) and all(
+            response.status != 401 for response in request.attempts):
+        yield from stream_checks.check_completion(request)
+    if bounds:
+        yield from time_checks.check_request_times(bounds, request)
+        yield from time_checks.check_keep_alive(bounds, request)
+
+
 def check_request(request, fault_log):
     if request.request_id and not request.row:
         yield "lost_request", f"the ledger has no row {request.request_id}"
@@ -43,34 +63,60 @@ def check_request(request, fault_log):
 
 def list_requests(tenant):
     """Each of the tenant's requests needs its `reference`."""
-    return [Request(record, record["reference"],
-                    [row for row in tenant["rows"] if row["seed"] == record["index"]])
-            for record in tenant["requests"]]
+    requests = [Request(record, record["reference"],
+                        [row for row in tenant["rows"] if row["seed"] == record["index"]])
+                for record in tenant["requests"]]
+    max_call_count = sum(
+        reference["expert_calls"] for request in requests for reference in (
+            request.reference if isinstance(request.reference, list) else [request.reference]))
+    for request in requests:
+        request.capped_requests = requests
+        request.may_reach_cap = max_call_count >= tenant["cap"]
+    return requests
 
 
-def check_tenant(tenant, fault_log):
+def check_tenant(tenant, fault_log, bounds):
     requests = list_requests(tenant)
     for request in requests:
-        yield from check_statuses(tenant, request, fault_log)
+        yield from check_progress(tenant, request, fault_log, bounds)
         yield from check_request(request, fault_log)
-    yield from check_cap(tenant, requests, max(map(count_largest_delivery, requests)), fault_log)
+    yield from check_cap(tenant, requests, count_largest_delivery)
 
 
-def check_cap(tenant, requests, largest_delivery_calls, fault_log):
+def find_delivery_time(request):
+    """Returns when its first token or its whole body had been granted, at the latest."""
+    times = [response.end_time if response.whole_choice else response.tokens[0].time
+             for response in request.generations
+             if response.whole_choice or ("stream" in request.body and response.tokens)]
+    return min(times, default=float("inf"))
+
+
+def count_crossing_delivery(requests, count_delivery):
+    """Returns the most calls that the tenant's last grant can have been for.
+
+    That is a token, or a billed delivery that did not precede the start of a billed request.
+    """
+    billed = [request for request in requests
+              if any(row["usage"]["expert_calls"] for row in request.rows)]
+    last_start_time = max([next(response.start_time for response in request.attempts
+                                if response.request_id or response.status not in (401, 429))
+                           for request in billed], default=0)
+    return max([EXPERTS_PER_TOKEN * LAYER_COUNT,
+                *(count_delivery(request) for request in billed
+                  if find_delivery_time(request) >= last_start_time)])
+
+
+def check_cap(tenant, requests, count_delivery):
     cap, call_count = tenant["cap"], tenant["usage"]["expert_calls"]
     if call_count < cap and any(is_cap_error(response.error) for request in requests
                                 for response in request.attempts):
         yield "refused_below_cap", f"insufficient_quota at {call_count} calls; the cap is {cap}"
-    # A gateway of 0.7.0 reserves nothing.
-    if any(fault["role"] == "gateway" and fault["end_time"] > tenant["start_time"]
-           for fault in fault_log.faults if "upgraded_node" in fault):
-        return
-    limit = cap + largest_delivery_calls
-    if call_count > limit:
-        yield "cap_exceeded", f"expected at most {limit} calls for the cap {cap}; got {call_count}"
+    limit = cap + count_crossing_delivery(requests, count_delivery)
+    if call_count >= limit:
+        yield "cap_exceeded", f"expected under {limit} calls for the cap {cap}; got {call_count}"
 
 
-def check_capped_tenants(tenants, fault_log):
+def check_capped_tenants(tenants, fault_log, bounds=None):
     for index, tenant in enumerate(tenants):
-        for rule, message in check_tenant(tenant, fault_log):
+        for rule, message in check_tenant(tenant, fault_log, bounds):
             yield rule, f"capped tenant {index}: {message}"

@@ -11,6 +11,8 @@ from faults.workload import UNLIMITED, make_request
 CAP_RANGE = (3000, 30000)
 REQUEST_COUNT = 8  # Of each tenant. Together they cost about 60,000 calls.
 MAX_TOKENS_RANGE = (10, 120)
+# After the load, by which every fault has healed and every spool is replayed.
+RESERVATION_TIMEOUT_SECONDS = 45
 BEHAVIORS = ["read", "abandon", "repeat", "reconnect", "take_over", "cancel", "close", "pause"]
 
 
@@ -48,12 +50,21 @@ async def spend_caps(run_seed, tenant_rate, gateway_urls, create_tenant, is_fini
 
 
 class CappedRequestDriver(RequestDriver):
-    """Stops at the cap. A lost spool keeps a reservation, so retries also end with the load."""
+    """Stops at the cap, and at a reservation that outlasts the load, as that of a lost spool."""
+
+    _reservation_deadline = None
 
     def _should_retry(self):
-        return not self._load_end_event.is_set() and not any(
-            "insufficient_quota" in text for log in self._request["exchanges"]
-            for text in [log["content"] or "", *(data for _, data in log["events"][-1:])])
+        logs = self._request["exchanges"]
+        if any("insufficient_quota" in text for log in logs
+               for text in [log["content"] or "", *(data for _, data in log["events"][-1:])]):
+            return False
+        if not self._load_end_event.is_set():
+            return True
+        self._reservation_deadline = (self._reservation_deadline
+                                      or time.time() + RESERVATION_TIMEOUT_SECONDS)
+        return time.time() < self._reservation_deadline or not any(
+            log["status"] == 429 for log in logs[-2:])
 
     async def _call_as_other_tenant(self):
         """The driver has one key."""

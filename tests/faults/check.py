@@ -135,7 +135,7 @@ class Checker:
             self._last_response_time = max([self._last_response_time, *(
                 log["end_time"] for tenant in tenants for request in tenant["requests"]
                 for log in request["exchanges"])])
-            self._add_violations(check_tenants(tenants, self._fault_log))
+            self._add_violations(check_tenants(tenants, self._fault_log, self._bounds))
         self._add_violations(("unknown_row", f"no client sent {rows}")
                              for rows in self._rows.values())
         if self.counts["requests"] != run["request_count"] or not self.counts["accepted"]:

@@ -3,7 +3,7 @@
 import itertools
 
 from faults import stream_checks
-from faults.cap_checks import check_cap, check_statuses, is_cap_error, list_requests
+from faults.cap_checks import check_cap, check_progress, is_cap_error, list_requests
 from faults.constraints import check_json_outputs
 from faults.delivery_bounds import count_proven_tokens
 from faults.ledger_checks import get_cached_tokens
@@ -154,12 +154,11 @@ def count_largest_delivery(request):
                default=0)
 
 
-def check_choice_tenants(tenants, fault_log):
+def check_choice_tenants(tenants, fault_log, bounds=None):
     for tenant in tenants:
         requests = list_requests(tenant)
         for request in requests:
-            for rule, message in itertools.chain(check_statuses(tenant, request, fault_log),
+            for rule, message in itertools.chain(check_progress(tenant, request, fault_log, bounds),
                                                  check_request(request, fault_log)):
                 yield rule, f"request {request.index} with choices ({request.behavior}): {message}"
-        yield from check_cap(tenant, requests, max(map(count_largest_delivery, requests)),
-                             fault_log)
+        yield from check_cap(tenant, requests, count_largest_delivery)

@@ -76,6 +76,8 @@ class Request:
     """A request of the workload, with its fields, its reference result and its ledger rows."""
 
     may_be_suspended = False
+    capped_requests = ()  # All requests of its tenant, if that has a small cap.
+    may_reach_cap = False
 
     def __init__(self, record, reference, rows):
         vars(self).update(record)
@@ -89,6 +91,15 @@ class Request:
         self.row = next((row for row in rows if row["id"] == self.request_id), None)
         self.received_count = max([response.received_count for response in self.generations],
                                   default=0)
+
+    @property
+    def position_count(self):
+        """A reference with choices is a list. With `max_tokens: 0`, each has one position."""
+        references = self.reference if isinstance(self.reference, list) else [self.reference]
+        return sum(max(1, len(reference["token_ids"])) for reference in references)
+
+    def is_cap_error(self, error):
+        return bool(self.capped_requests and error) and error["code"] == "insufficient_quota"
 
     def is_suspension(self, error):
         return self.may_be_suspended and bool(error) and (

@@ -3,10 +3,17 @@
 import collections
 import itertools
 
+from faults.time_bounds import RECOVERY_SECONDS
+from faults.time_checks import is_throttled_follower
 from faults.workload import TENANT_LIMITS
 from harness.expectations import EXPERTS_PER_TOKEN, LAYER_COUNT
 
 QUOTA_BURST_SECONDS = 2
+# A slot is free on all gateways this long after its connection has ended.
+SLOT_RELEASE_SECONDS = 1
+# A refused resume keeps a slot for its retry hint and 3 s more.
+RESERVATION_SECONDS = 4
+SEND_TIMEOUT_SECONDS = 60
 
 
 def check_rate_quotas(run):
@@ -26,16 +33,29 @@ def check_rate_quotas(run):
 
 
 class StreamQuotaCheck:
-    """Each gateway admits at most max_streams. Needs clients that read without delay."""
+    """Each gateway admits at most max_streams, and throttles no follower while a slot is free.
+
+    Needs clients that read without delay.
+    """
 
     def __init__(self, fault_log):
         self._fault_log = fault_log
         self._changes = collections.defaultdict(list)
+        self._slot_periods = collections.defaultdict(list)  # By tenant, as long as they can be.
+        self._throttled_followers = []
 
     def add_request(self, request):
         if not TENANT_LIMITS[request.tenant]["max_streams"]:
             return
+        for response in request.attempts:
+            if response.may_be_accepted or response.kind == "resume":
+                # The gateway may notice an abort only at its send timeout.
+                seconds = (SEND_TIMEOUT_SECONDS if response.is_aborted else RESERVATION_SECONDS
+                           if response.status == 429 else SLOT_RELEASE_SECONDS)
+                self._slot_periods[request.tenant].append((response, response.end_time + seconds))
         for response in request.generations:
+            if is_throttled_follower(request, response):
+                self._throttled_followers.append((request.tenant, response))
             # A stream is certainly in progress between two tokens that were read without delay.
             if len(response.tokens) > 1 and not (
                     response.is_paused
@@ -49,3 +69,12 @@ class StreamQuotaCheck:
             stream_count = max(itertools.accumulate(change for _, change in sorted(changes)))
             if stream_count > limit:
                 yield "quota_exceeded", f"expected at most {limit} streams; got {stream_count}"
+        for tenant, follower in self._throttled_followers:
+            time = follower.end_time
+            slot_count = sum(response is not follower and response.start_time <= time <= end_time
+                             for response, end_time in self._slot_periods[tenant])
+            # The share of a gateway that is not heard stays unused.
+            if slot_count < TENANT_LIMITS[tenant]["max_streams"] and not any(
+                    fault["role"] in ("gateway", "all")
+                    for fault in self._fault_log.find_faults(time, time, RECOVERY_SECONDS)):
+                yield "interrupted", f"a follower got {follower.error} at {slot_count} streams"

@@ -127,9 +127,19 @@ def check_endings(request, fault_log):
             if ending != (request.reference["finish_reason"], token_count):
                 yield "wrong_ending", (f"expected {request.reference['finish_reason']} after "
                                        f"{token_count} tokens; got {ending}")
-        elif response.error:
+    yield from check_interrupted_endings(request, fault_log)
+    yield from check_completion(request)
+
+
+def check_interrupted_endings(request, fault_log):
+    is_cancelled = any(response.kind == "cancel" for response in request.responses)
+    for response in request.generations:
+        if response.is_successful or response.finish_reason:
+            continue
+        if response.error:
             if not (response.error["retryable"] or is_cancelled
-                    or request.is_suspension(response.error)):
+                    or request.is_suspension(response.error)
+                    or request.is_cap_error(response.error)):
                 yield "wrong_ending", f"the error is not retryable: {response.error}"
         elif response.ending == "complete":
             yield "silent_ending", "the response ended without a terminal event"
@@ -139,9 +149,12 @@ def check_endings(request, fault_log):
             faults = fault_log.find_gateway_faults(response, response.end_time)
             if not is_expected and all(fault["kind"] in ("drain", "cut_link") for fault in faults):
                 yield "silent_ending", "a live gateway dropped the connection"
+
+
+def check_completion(request):
     if (request.generations and request.behavior not in NON_RESUMING_BEHAVIORS
             and not any(response.is_successful or response.status == 409
-                        for response in request.attempts)):
+                        or request.is_cap_error(response.error) for response in request.attempts)):
         yield "never_completed", "the client resumed until its deadline"
 
 

@@ -17,6 +17,8 @@ KEEP_ALIVE_LIMIT_SECONDS = 2 + GAP_LIMIT_SECONDS
 REFUSAL_LIMIT_SECONDS = 6
 # That timeout doubles while a host of a replicated ledger answers.
 REPLICATED_REFUSAL_LIMIT_SECONDS = 11
+# A stream near its cap waits this long for a grant, and then gets a retryable error.
+GRANT_TIMEOUT_SECONDS = 60
 # GET /admin/status reports counters that are up to this old.
 HEARTBEAT_SECONDS = 0.25
 # A fault counts as active for this long after its end, while nodes reconnect.

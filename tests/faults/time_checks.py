@@ -8,8 +8,9 @@ import itertools
 from faults.delivery_bounds import may_hide_acknowledgement
 from faults.history import affects_ledger
 from faults.time_bounds import (CHECKPOINT_LIMIT_SECONDS, ELECTION_LIMIT_SECONDS,
-                                EXPIRY_LIMIT_SECONDS, HEARTBEAT_SECONDS, KEEP_ALIVE_LIMIT_SECONDS,
-                                LEDGER_RECOVERY_SECONDS, OUTCOME_LIMIT_SECONDS, interrupts_stream)
+                                EXPIRY_LIMIT_SECONDS, GRANT_TIMEOUT_SECONDS, HEARTBEAT_SECONDS,
+                                KEEP_ALIVE_LIMIT_SECONDS, LEDGER_RECOVERY_SECONDS,
+                                OUTCOME_LIMIT_SECONDS, interrupts_stream)
 from faults.wait_checks import check_waits
 from faults.workload import TENANT_LIMITS, UNLIMITED
 
@@ -20,7 +21,8 @@ RELEASE_DELAY_SECONDS = 1
 def check_request_times(bounds, request):
     yield from check_waits(bounds, request)
     for response in request.generations:
-        if not (request.is_suspension(response.error) or is_throttled_reread(request, response)):
+        if not (request.is_suspension(response.error) or request.is_cap_error(response.error)
+                or is_throttled_follower(request, response) or is_grant_timeout(request, response)):
             yield from check_interruption(bounds, response)
     yield from check_cancel_time(bounds, request)
     if request.row:
@@ -71,11 +73,29 @@ def check_keep_alive(bounds, request):
                 KEEP_ALIVE_LIMIT_SECONDS)
 
 
-def is_throttled_reread(request, response):
-    """A later connection that must generate logprobs again counts toward its tenant's quota."""
-    return (response.error is not None and response.error["code"] == "rate_limit_exceeded"
-            and TENANT_LIMITS[request.tenant] != UNLIMITED and "logprobs" in request.body
-            and len(request.generations) > 1)
+def is_rate_limit_event(response):
+    return response.error is not None and response.error["code"] == "rate_limit_exceeded"
+
+
+def is_throttled_follower(request, response):
+    """A keyed POST generates the logprobs again once another connection has completed its request.
+
+    That counts toward its tenant's quota; StreamQuotaCheck checks that the slots were taken.
+    """
+    return (is_rate_limit_event(response) and TENANT_LIMITS[request.tenant] != UNLIMITED
+            and "logprobs" in request.body and response.kind == "post" and request.idempotency_key
+            and any(other is not response and other.header_time < response.end_time
+                    and other.include_unread_data().received_count == request.position_count
+                    and (other.is_paused or other.whole_choice or not other.tokens
+                         or other.tokens[-1].time < response.end_time + OUTCOME_LIMIT_SECONDS)
+                    for other in request.generations))
+
+
+def is_grant_timeout(request, response):
+    last_time = response.tokens[-1].time if response.tokens else response.start_time
+    return request.may_reach_cap and is_rate_limit_event(response) and (
+        response.end_time - (response.start_time if response.is_paused else last_time)
+        > GRANT_TIMEOUT_SECONDS - OUTCOME_LIMIT_SECONDS)
 
 
 def check_interruption(bounds, response):
@@ -135,8 +155,12 @@ def check_outcome_time(bounds, request):
 
 def check_checkpoint_age(bounds, request, response):
     """Unbilled tokens were delivered in the last second before their gateway lost the ledger."""
+    usage = request.row["usage"]
+    if request.body.get("max_tokens") == 0 and (
+            usage["expert_calls"] or not request.reference[0]["expert_calls"]):
+        return  # Its first position has the whole bill.
     unbilled_time = next((token.time for token in response.tokens
-                          if token.position >= request.row["usage"]["completion_tokens"]), None)
+                          if token.position >= usage["completion_tokens"]), None)
     if unbilled_time is None or may_hide_acknowledgement(response, unbilled_time):
         return
     faults = [fault for fault in bounds.fault_log.find_faults(

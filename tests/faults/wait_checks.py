@@ -4,7 +4,8 @@ Each check yields (rule, message).
 """
 
 from faults.time_bounds import (FAILOVER_LIMIT_SECONDS, FIRST_TOKEN_LIMIT_SECONDS,
-                                GAP_LIMIT_SECONDS, LEDGER_RECOVERY_SECONDS, REFUSAL_LIMIT_SECONDS)
+                                GAP_LIMIT_SECONDS, GRANT_TIMEOUT_SECONDS, LEDGER_RECOVERY_SECONDS,
+                                REFUSAL_LIMIT_SECONDS)
 
 # What a wait is attributed to. The last that applies is chosen.
 CAUSES = ["no fault", "controller", "postgres", "gateway", "other orchestrator", "expert-host",
@@ -72,12 +73,32 @@ def list_waits(request, response):
     """Returns (start_time, end_time, position) for each token that the client waited for."""
     times = [response.start_time, *(token.time for token in response.tokens)]
     first_position = response.starting_after + 1
-    if (response.ending == "timeout"
-            and first_position + len(response.tokens) < len(request.reference["token_ids"])):
+    if ((response.ending == "timeout" or request.capped_requests and response.error)
+            and first_position + len(response.tokens) < request.position_count):
         times.append(response.end_time)
     waits = [(start_time, end_time, position) for position, (start_time, end_time)
              in enumerate(zip(times, times[1:]), first_position)]
     return waits[:1] if response.is_paused else waits
+
+
+def check_grant_wait(bounds, request, start_time, end_time):
+    """A token waits for the ledger, or for the reservations of its tenant's other connections.
+
+    So the wait ends soon after the last of their events, and after any fault that keeps one.
+    """
+    faults = bounds.fault_log.find_faults(request.capped_requests[0].attempts[0].start_time,
+                                          end_time)
+    times = [float("inf") if fault["kind"] == "empty_disk"
+             else fault["end_time"] + LEDGER_RECOVERY_SECONDS
+             for fault in faults if fault["role"] in ("gateway", "postgres", "all")]
+    times += [time for other in request.capped_requests for attempt in other.generations
+              for time in [attempt.end_time, *(token.time for token in attempt.tokens)]
+              if time < end_time - MEASURED_WAIT_SECONDS]
+    yield from bounds.check_bound("wait for a grant", end_time - start_time,
+                                  GRANT_TIMEOUT_SECONDS + FAILOVER_LIMIT_SECONDS, faults)
+    yield from bounds.check_bound("wait for a free grant",
+                                  max(0, end_time - max([start_time, *times])),
+                                  FAILOVER_LIMIT_SECONDS, faults)
 
 
 def check_token_waits(bounds, request, response):
@@ -92,6 +113,9 @@ def check_token_waits(bounds, request, response):
         owners = find_other_owners(request, response, end_time)
         is_first = position == response.starting_after + 1
         is_ledger_affected = bounds.is_ledger_affected(response, start_time, end_time)
+        if request.capped_requests and (request.may_reach_cap or is_ledger_affected):
+            yield from check_grant_wait(bounds, request, start_time, end_time)
+            continue
         if response.kind == "post" and (
                 pause_end := find_pause_end(bounds, response, owners, start_time, end_time)):
             has_replayed = False
