@@ -1,10 +1,13 @@
 #include "gateway/referenced_answers.h"
 
+#include <fmt/format.h>
+
 #include <limits>
 #include <memory>
 #include <utility>
 
 #include "base/timer.h"
+#include "gateway/api/decoded_choice.h"
 #include "gateway/http_responses.h"
 #include "gateway/request_content.h"
 #include "gateway/request_errors.h"
@@ -19,8 +22,9 @@ constexpr int kMaxPendingAnswerLookups = 2048;
 constexpr Duration kMaxCheckpointDelay = std::chrono::seconds(1);
 constexpr Duration kRunningAnswerPollInterval = std::chrono::milliseconds(100);
 
-// Returns the text that the client got, or nothing if the record lacks a part.
-std::optional<std::string> DecodeAnswer(const RequestContext& context,
+// Returns the output that the client got, or nothing if the record lacks a
+// part.
+std::optional<ChatMessage> DecodeAnswer(const RequestContext& context,
                                         const RequestRecord& record) {
   if (record.model_fingerprint != context.config.fingerprint ||
       std::ssize(record.tokens) < record.usage.completion_tokens ||
@@ -40,31 +44,43 @@ std::optional<std::string> DecodeAnswer(const RequestContext& context,
     request = std::move(content->generation);
   }
   OutputDecoder decoder(context.tokenizer, request);
-  std::string text;
+  ChatMessage answer{kAssistantToken};
   for (const TokenId token : record.tokens) {
-    text += decoder.DecodeToken(token).text;
+    const DecodedToken decoded = decoder.DecodeToken(token);
+    answer.content += decoded.text;
+    for (const ToolCallDelta& delta : decoded.tool_call_deltas)
+      ApplyToolCallDelta(delta, answer.tool_calls);
   }
   // Only a cancel sends the withheld text.
   if (record.status == RequestStatus::kCancelled)
-    text += decoder.withheld_text();
-  return text;
+    answer.content += decoder.withheld_text();
+  for (int index = 0; ToolCall & call : answer.tool_calls) {
+    call.id = MakeToolCallId(record.id, index++);
+    if (call.arguments.empty()) call.arguments = "{}";
+  }
+  return answer;
 }
 
 }  // namespace
 
-std::optional<std::string> ReferencedAnswers::FindAnswer(
-    std::string_view request_id) {
+std::optional<ChatMessage> ReferencedAnswers::FindAnswer(
+    std::string_view request_id, std::optional<int> call_index) {
   if (!IsValidRequestId(request_id)) return std::nullopt;
   if (is_loaded_) {
-    const auto entry = texts_.find(request_id);
-    if (entry == texts_.end()) return std::nullopt;
-    return entry->second;
+    const auto entry = messages_.find(request_id);
+    if (entry == messages_.end()) return std::nullopt;
+    const ChatMessage& answer = entry->second;
+    if (!call_index) return ChatMessage{kAssistantToken, answer.content};
+    if (*call_index >= std::ssize(answer.tool_calls)) return std::nullopt;
+    return ChatMessage{.role = kAssistantToken,
+                       .tool_calls = {answer.tool_calls[*call_index]}};
   }
-  id_list_.append(request_id).push_back(' ');
+  id_list_ += request_id;
+  id_list_ += call_index ? fmt::format("_{} ", *call_index) : " ";
   if (unloaded_ids_.size() < kMaxReferencedAnswerCount) {
     unloaded_ids_.emplace(request_id);
   }
-  return "";
+  return ChatMessage{kAssistantToken};
 }
 
 void AnswerLoader::LoadAnswers(const Tenant& tenant, ReferencedAnswers& answers,
@@ -128,8 +144,9 @@ void AnswerLoader::SubmitDecoding(const Tenant& tenant, RequestRecord record,
                   .precedes_first_token = true,
                   .work =
                       [this, &answers, record = std::move(record)] {
-                        if (auto text = DecodeAnswer(context_, record)) {
-                          answers.texts_.emplace(record.id, *std::move(text));
+                        if (auto answer = DecodeAnswer(context_, record)) {
+                          answers.messages_.emplace(record.id,
+                                                    *std::move(answer));
                         }
                       },
                   .on_done =

@@ -11,18 +11,20 @@
 #include "gateway/body_worker.h"
 #include "gateway/request_context.h"
 #include "gateway/tenant_shares.h"
+#include "model/text/chat_template.h"
 
 namespace moeserve {
 
 // The earlier answers that one body of /v1/responses refers to without their
-// text, because their streams were interrupted. A first parse collects the ids,
-// an AnswerLoader reads the ledger, and a second parse gets the texts. See
-// journal/bugs/api/interrupted-stream-breaks-chat.md.
+// content: tool calls, and the text of interrupted streams. A first parse
+// collects the ids, an AnswerLoader reads the ledger, and a second parse gets
+// the texts. See journal/bugs/api/interrupted-stream-breaks-chat.md.
 class ReferencedAnswers {
  public:
   // An AnswerFinder. Until the answers are loaded, each is an empty
   // placeholder.
-  std::optional<std::string> FindAnswer(std::string_view request_id);
+  std::optional<ChatMessage> FindAnswer(std::string_view request_id,
+                                        std::optional<int> call_index);
 
   bool needs_load() const { return !unloaded_ids_.empty(); }
   bool is_loaded() const { return is_loaded_; }
@@ -34,7 +36,7 @@ class ReferencedAnswers {
 
   std::string id_list_;
   std::set<std::string> unloaded_ids_;
-  std::map<std::string, std::string, std::less<>> texts_;
+  std::map<std::string, ChatMessage, std::less<>> messages_;
   TimePoint arrival_time_ = Clock::now();
   bool is_loaded_ = false;
 };

@@ -165,6 +165,30 @@ def test_history_has_the_calls_as_they_were_generated(client):
     assert response["token_ids"] == turn["choices"][0]["token_ids"]
 
 
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("fields", [PARALLEL, TEXT_THEN_CALL])
+def test_reference_to_a_call_equals_the_call_itself(cluster, client, fields, is_stream):
+    response = (stream_response(client, RESPONSES | fields)[-1]["response"] if is_stream
+                else client.complete(RESPONSES | fields).parse_json())
+    output = response["output"]
+    results = [{"type": "function_call_output", "call_id": item["call_id"], "output": item["id"]}
+               for item in reversed(output) if item["type"] == "function_call"]
+    assert results
+    references = [{"type": "item_reference", "id": item["id"]} for item in output]
+
+    def send_turn(sender, items):
+        return sender.complete(
+            RESPONSES | {"input": [QUESTION, *items, *results], "max_output_tokens": 8})
+
+    whole, referenced = (send_turn(client, items).parse_json() for items in (output, references))
+
+    assert referenced["token_ids"] == whole["token_ids"]
+    assert referenced["usage"]["input_tokens"] == whole["usage"]["input_tokens"]
+    unknown_call = {"type": "item_reference", "id": f"fc_{response['id']}_{len(results)}"}
+    assert_error(send_turn(client, [unknown_call]), 400, "input[1].id")
+    assert_error(send_turn(cluster.make_client(tenant=1), references[-1:]), 400, "input[1].id")
+
+
 @pytest.mark.parametrize("fields, param", [
     ({"tools": None, "tool_choice": "required"}, "tool_choice"),
     ({"tool_choice": "any"}, "tool_choice"),

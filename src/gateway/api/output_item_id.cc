@@ -1,6 +1,7 @@
 #include "gateway/api/output_item_id.h"
 
 #include "absl/strings/escaping.h"
+#include "absl/strings/numbers.h"
 #include "boost/json.hpp"
 #include "fmt/format.h"
 
@@ -8,9 +9,29 @@ namespace moeserve {
 namespace {
 
 constexpr std::string_view kMessageIdPrefix = "msg_";
+constexpr std::string_view kCallIdPrefix = "fc_";
 constexpr std::string_view kTrailerIdPrefix = "rs_";
 
 }  // namespace
+
+std::string MakeCallItemId(std::string_view request_id, int call_index) {
+  return fmt::format("{}{}_{}", kCallIdPrefix, request_id, call_index);
+}
+
+std::optional<std::pair<std::string_view, int>> ParseCallItemId(
+    std::string_view id) {
+  if (!id.starts_with(kCallIdPrefix)) return std::nullopt;
+  id.remove_prefix(kCallIdPrefix.size());
+  const size_t separator_index = id.rfind('_');
+  int call_index = 0;
+  if (separator_index == std::string_view::npos ||
+      !absl::SimpleAtoi(std::string(id.substr(separator_index + 1)),
+                        &call_index) ||
+      call_index < 0) {
+    return std::nullopt;
+  }
+  return std::pair(id.substr(0, separator_index), call_index);
+}
 
 std::string MakeMessageId(std::string_view request_id) {
   return fmt::format("{}{}", kMessageIdPrefix, request_id);

@@ -11,13 +11,22 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
+
+#include "model/text/chat_template.h"
 
 namespace moeserve {
 
-// Returns the delivered text of a request, or nothing if it is unknown. It
-// resolves the message id of a stream that ended before its trailer.
-using AnswerFinder =
-    std::function<std::optional<std::string>(std::string_view request_id)>;
+// Returns a message with the delivered text of a request, or with only its call
+// `call_index`; or nothing if that is unknown. It resolves the ids without
+// content: those of calls, and that of a stream that ended before its trailer.
+using AnswerFinder = std::function<std::optional<ChatMessage>(
+    std::string_view request_id, std::optional<int> call_index)>;
+
+std::string MakeCallItemId(std::string_view request_id, int call_index);
+// The inverse. Returns nothing for any other id.
+std::optional<std::pair<std::string_view, int>> ParseCallItemId(
+    std::string_view id);
 
 std::string MakeMessageId(std::string_view request_id);
 std::string AppendTextToId(std::string_view id, std::string_view text);

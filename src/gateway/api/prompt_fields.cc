@@ -152,6 +152,8 @@ class InputItemReader {
     }
     RETURN_IF_ERROR(ResolveReference());
     answer_id_.reset();
+    if (const auto call = ParseCallItemId(id))
+      return ResolveCall(item, id, call->first, call->second);
     if (!IsTrailerId(id)) answer_id_ = id;
     reference_ = Reference{id, item.GetPath("id"), ExtractTextFromId(id)};
     return absl::OkStatus();
@@ -168,10 +170,30 @@ class InputItemReader {
     return true;
   }
 
+  absl::Status ResolveCall(FieldReader& item, std::string_view id,
+                           std::string_view request_id, int call_index) {
+    std::optional<ChatMessage> answer =
+        find_answer_ ? find_answer_(request_id, call_index) : std::nullopt;
+    if (!answer) {
+      return MakeValueError(item.GetPath("id"),
+                            "the id of a call whose request is in its resume "
+                            "window; otherwise send the call itself",
+                            json::string(id));
+    }
+    if (messages_.empty() || messages_.back().role != kAssistantToken)
+      messages_.push_back({kAssistantToken});
+    for (ToolCall& call : answer->tool_calls)
+      messages_.back().tool_calls.push_back(std::move(call));
+    return absl::OkStatus();
+  }
+
   absl::Status ResolveReference() {
     if (!reference_) return absl::OkStatus();
     auto [id, path, text] = *std::exchange(reference_, std::nullopt);
-    if (!text && find_answer_) text = find_answer_(ExtractRequestId(id));
+    if (!text && find_answer_) {
+      if (auto answer = find_answer_(ExtractRequestId(id), std::nullopt))
+        text = std::move(answer->content);
+    }
     if (!text) {
       return MakeValueError(
           path,

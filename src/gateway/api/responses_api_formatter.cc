@@ -252,8 +252,9 @@ int ResponsesApiFormatter::GetOutputIndex() const {
 }
 
 json::object ResponsesApiFormatter::AddLocation(json::object fields) const {
-  fields["item_id"] =
-      calls_.empty() ? message_id_ : MakeCallItemId(calls_.size() - 1);
+  fields["item_id"] = calls_.empty()
+                          ? message_id_
+                          : MakeCallItemId(request_id_, calls_.size() - 1);
   fields["output_index"] = GetOutputIndex();
   if (calls_.empty()) fields["content_index"] = 0;
   return fields;
@@ -275,13 +276,9 @@ json::object ResponsesApiFormatter::MakeTrailer() const {
           {"encrypted_content", ""}};
 }
 
-std::string ResponsesApiFormatter::MakeCallItemId(int index) const {
-  return fmt::format("fc_{}_{}", request_id_, index);
-}
-
 json::object ResponsesApiFormatter::MakeCall(int index,
                                              const char* status) const {
-  return {{"id", MakeCallItemId(index)},
+  return {{"id", MakeCallItemId(request_id_, index)},
           {"type", "function_call"},
           {"status", status},
           {"call_id", MakeToolCallId(request_id_, index)},

@@ -63,7 +63,6 @@ class ResponsesApiFormatter {
   boost::json::object MakeMessage(const char* status,
                                   boost::json::array content) const;
   boost::json::object MakeTrailer() const;
-  std::string MakeCallItemId(int index) const;
   boost::json::object MakeCall(int index, const char* status) const;
   boost::json::object MakeFinalResponse(FinishReason reason,
                                         const TokenUsage& usage) const;
