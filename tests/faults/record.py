@@ -258,7 +258,8 @@ def run_shard(*arguments):
     return asyncio.run(send_shard(*arguments))
 
 
-def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
+def record_history(arguments, cluster, api_keys, inject_faults=lambda: None,
+                   on_load_end=lambda: None):
     """Writes the requests' history, and returns the content of run.json.
 
     inject_faults() runs during the load, and returns the fault log.
@@ -305,6 +306,7 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
         run["overloaded_seconds"] = [second for second, count in post_counts.items()
                                      if count > arguments.rate / LOAD_FRACTION]
         run |= samples.result() | suspensions.result() | {"end_time": time.time()}
+    on_load_end()
     print("The load has ended; reading the ledger", file=sys.stderr)
     run |= {"tenants": read_settled_ledger(cluster, api_keys),
             "status_after": read_recovered_status(cluster, run["status_before"])}

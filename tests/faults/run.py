@@ -4,6 +4,7 @@
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import fnmatch
 import json
@@ -138,13 +139,22 @@ def record_run(arguments, cluster, nodes, inject_faults):
         wait_until(lambda: list_active_nodes(get_status(cluster)).count(("orchestrator", "worker"))
                    == INITIAL_WORKER_COUNT, "the workers that the probes started to drain")
     api_keys = create_tenants(cluster, arguments.tenant_path)
-    run = record_history(arguments, cluster, api_keys, inject_faults)
+    early_releases = []
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        # Reading the ledger of many tenants can take longer than the idle timeout.
+        def watch_release():
+            if arguments.time_bounds:
+                early_releases.append(
+                    threads.submit(wait_for_idle_release, cluster, arguments.idle_timeout))
+
+        run = record_history(arguments, cluster, api_keys, inject_faults, watch_release)
     if arguments.workers:
         wait_until(lambda: sum(node.is_powered for node in nodes if node.role == "orchestrator")
                    == INITIAL_WORKER_COUNT, "the stop of the idle workers")
     run |= {"session_release_seconds": session_release_seconds,
             "idle_timeout": arguments.idle_timeout, "is_replicated": arguments.deployment,
-            "release_time": wait_for_idle_release(cluster, arguments.idle_timeout),
+            "release_time": early_releases[0].result() if early_releases
+            else wait_for_idle_release(cluster, arguments.idle_timeout),
             "logged_secrets": list(find_logged_secrets(cluster, api_keys)),
             "worker_stop_count": sum(node.power_off_count for node in nodes
                                      if node.role == "orchestrator"),

@@ -163,8 +163,13 @@ def check_status_wait(bounds, request, response):
                                       FAILOVER_LIMIT_SECONDS + REFUSAL_LIMIT_SECONDS, faults)
 
 
-def check_refusal(bounds, response):
+def check_refusal(bounds, request, response):
     """Only overload or a fault explains a 503, and no fault of a controller does."""
+    # A follower ends with its request, which the cap has ended on another connection.
+    if response.error and response.error["code"] == "request_superseded" and any(
+            request.is_cap_error(other.error) and other.start_time < response.end_time
+            for other in request.attempts):
+        return
     faults = bounds.fault_log.find_faults(response.start_time, response.end_time,
                                           LEDGER_RECOVERY_SECONDS)
     if (response.status == 503 and not bounds.is_overloaded(response.start_time)
@@ -175,6 +180,6 @@ def check_refusal(bounds, response):
 def check_waits(bounds, request):
     for response in request.attempts:
         yield from check_status_wait(bounds, request, response)
-        yield from check_refusal(bounds, response)
+        yield from check_refusal(bounds, request, response)
         if response.is_generation:
             yield from check_token_waits(bounds, request, response)

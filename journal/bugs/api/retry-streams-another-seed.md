@@ -19,3 +19,5 @@ the known tokens match. The orchestrator computes both hashes, so this also prot
 
 **Tests.** `DetachedSessionContinuesOnlyARequestWithItsOutput`, `RepeatOfAnUndoneRequestUsesItsOwnContent` and `PostThatCanOnlyRepeatFailsIfTheRecordIsUndone`.
 The request simulation missed the bug because each of its requests had a seed. Keyed ones now omit it, and its orchestrator requires one content for each id.
+Without the gateway's fix, only 1 of 30,000 ordinary seeds fails, so `DrawUndoScenario` concentrates on undone accepts: 46 of its first 1,000 seeds fail. A first version with outages of the ledger's
+connections found nothing in 2,000; the undo needs a session that fails while a slow accept commits.

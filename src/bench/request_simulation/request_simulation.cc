@@ -233,7 +233,9 @@ SeedResult SimulateSeed(uint64_t seed) {
   std::call_once(sink_flag, InstallViolationSink);
   simulation::TakeChargedCpuSeconds();  // Of the previous seed.
   Environment environment(seed);
-  const Scenario scenario = DrawScenario(environment);
+  const Scenario scenario = seed < kFirstUndoSeed
+                                ? DrawScenario(environment)
+                                : DrawUndoScenario(environment);
   environment.Start(scenario.start_time);
   RequestSimulation simulation(environment, scenario);
   current_environment = &environment;

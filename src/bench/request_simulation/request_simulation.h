@@ -7,6 +7,9 @@
 
 namespace moeserve::request_simulation {
 
+// The seeds from this one on have the scenario of DrawUndoScenario().
+inline constexpr uint64_t kFirstUndoSeed = 1'000'000'000;
+
 // Runs the scenario of `seed` in simulated time, and checks the promises of
 // docs/guarantees.md. The first call replaces the default logger, so that a
 // logged error is a violation. Thread-safe.

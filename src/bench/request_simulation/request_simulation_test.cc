@@ -67,6 +67,18 @@ TEST(RequestSimulationTest, SampleKeepsThePromisesAndHasEachKindOfEvent) {
     EXPECT_GT(coverage[event], 0) << event;
 }
 
+TEST(RequestSimulationTest, RepeatsOfUndoneAcceptsKeepThePromises) {
+  int undo_count = 0;
+  for (int index = 0; index < kSampleSeedCount / 5; ++index) {
+    SeedResult result = SimulateSeed(kFirstUndoSeed + index);
+    ASSERT_FALSE(result.violation.has_value())
+        << "seed " << kFirstUndoSeed + index << ":\n"
+        << result.trace;
+    undo_count += result.coverage["ledger: undone accept"];
+  }
+  EXPECT_GT(undo_count, kSampleSeedCount / 20);
+}
+
 TEST(RequestSimulationTest, SeedDeterminesTheTrace) {
   for (int seed = 1; seed <= kSampleSeedCount / 10; ++seed)
     ASSERT_EQ(SimulateSeed(seed).trace, SimulateSeed(seed).trace) << seed;

@@ -154,4 +154,29 @@ Scenario DrawScenario(Environment& environment) {
   return scenario;
 }
 
+Scenario DrawUndoScenario(Environment& environment) {
+  Scenario scenario{.start_time = kMonthStartTime + std::chrono::days(10),
+                    .gateway_count = 2,
+                    .token_interval = 5ms,
+                    .ledger_latency = environment.DrawDuration(10ms, 200ms),
+                    .slow_transaction_probability = 0.5,
+                    .session_fault_probability = 0.1,
+                    .concurrency_probability = 0.8,
+                    .tenants = {{.name = "tenant-1",
+                                 .max_streams = kUnlimited,
+                                 .expert_calls_per_second = kUnlimited,
+                                 .monthly_expert_calls = kUnlimited}}};
+  for (int count = 0; count < 10; ++count) {
+    scenario.requests.push_back(
+        {.start_time = environment.DrawDuration(0s, kActiveDuration),
+         .tenant_id = 1,
+         .is_stream = environment.DrawBool(0.5),
+         .has_idempotency_key = true,
+         .omits_seed = true,
+         .first_prompt_token_count = 3,
+         .max_tokens = 3});
+  }
+  return scenario;
+}
+
 }  // namespace moeserve::request_simulation

@@ -90,6 +90,10 @@ struct Scenario {
 
 Scenario DrawScenario(Environment& environment);
 
+// Concurrent repeats without a seed meet accepts that are undone, because
+// sessions fail while the ledger is slow.
+Scenario DrawUndoScenario(Environment& environment);
+
 }  // namespace moeserve::request_simulation
 
 #endif  // MOESERVE_BENCH_REQUEST_SIMULATION_SCENARIO_H_
