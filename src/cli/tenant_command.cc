@@ -71,8 +71,26 @@ void PrintRows(boost::json::array rows, ReportFormat format) {
       if (format == ReportFormat::kCsv && limit != nullptr && limit->is_null())
         *limit = "none";
     }
+    boost::json::value* weight = row.as_object().if_contains("weight");
+    if (format == ReportFormat::kCsv && weight != nullptr)
+      *weight = FormatWeightCell(weight->as_double());
   }
   std::cout << FormatReport(rows, format);
+}
+
+absl::Status CheckStateCells(Connection& connection,
+                             const std::vector<TenantUpdate>& updates,
+                             const std::vector<PutTenantResult>& plan) {
+  ASSIGN_OR_RETURN(const TenantDirectory directory, ReadTenants(connection));
+  absl::flat_hash_map<std::string_view, const Tenant*> tenant_by_name;
+  for (const Tenant& tenant : directory.tenants())
+    tenant_by_name[tenant.name] = &tenant;
+  for (size_t index = 0; index < updates.size(); ++index) {
+    RETURN_IF_ERROR(CheckStateCell(updates[index],
+                                   tenant_by_name[updates[index].name],
+                                   plan[index].tenant));
+  }
+  return absl::OkStatus();
 }
 
 // The keys exist only in the output, so that is durable before the commit.
@@ -80,6 +98,7 @@ absl::Status ImportCsvFile(Connection& connection, const TenantFlags& flags) {
   ASSIGN_OR_RETURN(const std::string text, ReadTextFile(flags.csv_file));
   ASSIGN_OR_RETURN(const auto updates, ParseTenantCsv(text, flags.csv_options));
   ASSIGN_OR_RETURN(const auto plan, PlanImport(connection, updates));
+  RETURN_IF_ERROR(CheckStateCells(connection, updates, plan));
   boost::json::array rows;
   for (const PutTenantResult& result : plan)
     rows.push_back(BuildRowWithKey(result));

@@ -15,9 +15,10 @@ def test_an_exported_list_restores_every_setting(create_ledger, tmp_path):
     source, target = create_ledger("source"), create_ledger("target")
     source.run_command("tenant", "create", "unlimited", "--max-streams=none",
                        "--expert-calls-per-second=none")
-    source.run_command("tenant", "create", "limited", "--max-streams=0", "--weight=0.25",
+    source.run_command("tenant", "create", "limited", "--max-streams=0", "--weight=1.125",
                        "--monthly-expert-calls=1000")
     source.run_command("tenant", "suspend", "limited")
+    source.run_command("tenant", "create", "total")
     expected = source.read_report("tenant", "list")
     csv_file = tmp_path / "tenants.csv"
     csv_file.write_text(source.run_command("tenant", "list", "--format=csv").stdout)
@@ -26,6 +27,21 @@ def test_an_exported_list_restores_every_setting(create_ledger, tmp_path):
     for ledger in [source, target]:
         ledger.run_command("tenant", "import", csv_file)
         assert ledger.read_report("tenant", "list") == expected
+
+
+def test_an_edited_state_is_refused_and_an_edited_suspension_is_applied(create_ledger, tmp_path):
+    ledger, csv_file = create_ledger("target"), tmp_path / "tenants.csv"
+    ledger.run_command("tenant", "create", "acme")
+
+    for cells, is_valid, expected_state in [
+            ("false,suspended", False, "active"), ("true,deleted", False, "active"),
+            ("true,active", True, "suspended"), ("true,active", False, "suspended"),
+            ("false,Suspended", True, "active"), ("true,suspended", True, "suspended")]:
+        csv_file.write_text(f"name,suspended,state\nacme,{cells}\n")
+        result = ledger.run_command("tenant", "import", csv_file, check=False)
+
+        assert result.returncode == 0 if is_valid else "state is read-only" in result.stderr
+        assert ledger.read_report("tenant", "list")[0]["state"] == expected_state
 
 
 def test_an_import_that_cannot_print_its_keys_changes_nothing(create_ledger, tmp_path):

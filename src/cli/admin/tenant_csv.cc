@@ -22,8 +22,12 @@ constexpr size_t kMaxTenantCount = 10'000;
 constexpr std::array<std::string_view, 6> kSettingColumns = {
     "name",   "max_streams", "expert_calls_per_second", "monthly_expert_calls",
     "weight", "suspended"};
-// The read-only column of `tenant list`. Ignored columns are renamed to it.
-constexpr char kIgnoredColumn[] = "state";
+constexpr std::array<std::string_view, 4> kStates = {"active", "cap_reached",
+                                                     "suspended", "deleted"};
+// The read-only column of `tenant list`.
+constexpr char kStateColumn[] = "state";
+// Ignored columns are renamed to it. No normalized name has a space.
+constexpr char kIgnoredColumn[] = "ignored column";
 
 std::string QuoteCell(const std::string& text) {
   return '"' + absl::Utf8SafeCEscape(text.substr(0, 80)) + '"';
@@ -43,12 +47,13 @@ absl::Status ResolveColumns(Cells ignored_columns, CsvTable& table) {
   for (std::string& column : table.columns) {
     if (std::ranges::count(ignored_columns, column) > 0)
       column = kIgnoredColumn;
-    else if (column == kIgnoredColumn && !has_suspended_column)
+    else if (column == kStateColumn && !has_suspended_column)
       return MakeRowError(table.header_row_number,
                           "the column state is read-only; use suspended, or "
                           "list state in --ignore-columns");
     if (column.empty() || column == kIgnoredColumn) continue;
-    if (std::ranges::count(kSettingColumns, column) == 0) {
+    if (column != kStateColumn &&
+        std::ranges::count(kSettingColumns, column) == 0) {
       return MakeRowError(
           table.header_row_number,
           fmt::format("a column must be one of {}, or be listed in "
@@ -93,28 +98,64 @@ absl::Status ApplyCell(const std::string& column, const std::string& text,
   } else if (column == "suspended") {
     if (!absl::SimpleAtob(text, &update.is_suspended.emplace()))
       return MakeCellError(column, "true, false, yes, no, 1 or 0", text);
+  } else if (column == kStateColumn) {
+    update.state = absl::AsciiStrToLower(text);
+    if (std::ranges::count(kStates, *update.state) == 0)
+      return MakeCellError(column, "as `tenant list` printed it, or empty",
+                           text);
   } else if (column.empty()) {
     return MakeCellError("a cell without a column name", "empty", text);
   }
   return absl::OkStatus();
 }
 
-// The tenants of a table under one decimal separator, up to the first error.
-struct ParsedTenants {
-  std::map<size_t, TenantUpdate> updates;  // By row number.
-  absl::Status status;
-};
+// One column under one decimal separator, up to its first invalid cell.
+std::vector<TenantUpdate> ParseColumn(const CsvTable& table, size_t index,
+                                      char decimal_separator) {
+  std::vector<TenantUpdate> updates;
+  for (const Cells& cells : table.rows) {
+    TenantUpdate update{.name = "name"};
+    if (index < cells.size() && !cells[index].empty() &&
+        !(ApplyCell(table.columns[index], cells[index], decimal_separator,
+                    update)
+              .ok() &&
+          ValidateTenantUpdate(update).ok())) {
+      break;
+    }
+    updates.push_back(std::move(update));
+  }
+  return updates;
+}
+
+// Returns the only valid decimal separator of a column, or else the one with
+// the later error. Other columns are no evidence: a spreadsheet keeps the
+// exported 0.5 as text, next to the 1.000 that its user has typed.
+absl::StatusOr<char> FindDecimalSeparator(const CsvTable& table, size_t index) {
+  const auto with_point = ParseColumn(table, index, '.');
+  const auto with_comma = ParseColumn(table, index, ',');
+  if (with_comma.size() > with_point.size()) return ',';
+  if (with_comma.size() < table.rows.size() || with_point == with_comma)
+    return '.';
+  const size_t row_index =
+      std::ranges::mismatch(with_point, with_comma).in1 - with_point.begin();
+  return MakeRowError(table.header_row_number + 1 + row_index,
+                      QuoteCell(table.rows[row_index][index]) +
+                          " is ambiguous; pass --decimal-separator=point "
+                          "or --decimal-separator=comma");
+}
 
 absl::StatusOr<TenantUpdate> ParseRow(const Cells& columns, const Cells& cells,
-                                      char decimal_separator) {
+                                      const std::string& decimal_separators) {
   TenantUpdate update;
   for (size_t index = 0; index < cells.size(); ++index) {
     if (cells[index].empty()) continue;
-    RETURN_IF_ERROR(ApplyCell(index < columns.size() ? columns[index] : "",
-                              cells[index], decimal_separator, update));
+    const bool has_column = index < columns.size();
+    RETURN_IF_ERROR(ApplyCell(has_column ? columns[index] : "", cells[index],
+                              has_column ? decimal_separators[index] : '.',
+                              update));
   }
   RETURN_IF_ERROR(ValidateTenantUpdate(update));
-  if (absl::EqualsIgnoreCase(update.name, "total"))
+  if (absl::EqualsIgnoreCase(update.name, "total") && !update.state)
     return MakeCellError("name",
                          "a tenant's, not that of a row of sums (delete the "
                          "row, or use `tenant create`)",
@@ -122,57 +163,36 @@ absl::StatusOr<TenantUpdate> ParseRow(const Cells& columns, const Cells& cells,
   return update;
 }
 
-ParsedTenants ParseRows(const CsvTable& table, char decimal_separator) {
-  ParsedTenants parsed;
+absl::StatusOr<std::vector<TenantUpdate>> ParseRows(
+    const CsvTable& table, const std::string& decimal_separators) {
+  std::vector<TenantUpdate> updates;
   std::map<std::string, size_t> row_number_by_name;
   size_t row_number = table.header_row_number;
   for (const Cells& cells : table.rows) {
     ++row_number;
     if (std::ranges::all_of(cells, &std::string::empty)) continue;
+    if (updates.size() == kMaxTenantCount) {
+      return MakeRowError(row_number,
+                          fmt::format("the file must have at most {} tenants",
+                                      kMaxTenantCount));
+    }
     absl::StatusOr<TenantUpdate> update =
-        ParseRow(table.columns, cells, decimal_separator);
-    if (parsed.updates.size() == kMaxTenantCount) {
-      update = absl::InvalidArgumentError(fmt::format(
-          "the file must have at most {} tenants", kMaxTenantCount));
-    } else if (update.ok()) {
-      const auto [entry, is_new] = row_number_by_name.emplace(
-          absl::AsciiStrToLower(update->name), row_number);
-      if (!is_new)
-        update = absl::InvalidArgumentError(
-            fmt::format("name {} is also in row {}", QuoteCell(update->name),
-                        entry->second));
+        ParseRow(table.columns, cells, decimal_separators);
+    if (!update.ok())
+      return MakeRowError(row_number, update.status().message());
+    const auto [entry, is_new] = row_number_by_name.emplace(
+        absl::AsciiStrToLower(update->name), row_number);
+    if (!is_new) {
+      return MakeRowError(row_number,
+                          fmt::format("name {} is also in row {}",
+                                      QuoteCell(update->name), entry->second));
     }
-    if (!update.ok()) {
-      parsed.status = MakeRowError(row_number, update.status().message());
-      break;
-    }
-    parsed.updates[row_number] = *std::move(update);
+    updates.push_back(*std::move(update));
   }
-  return parsed;
-}
-
-// Returns the result under the only valid decimal separator, or else the error
-// with the higher row number.
-ParsedTenants ParseRowsUnambiguously(const CsvTable& table) {
-  ParsedTenants with_point = ParseRows(table, '.');
-  ParsedTenants with_comma = ParseRows(table, ',');
-  if (with_comma.updates.size() > with_point.updates.size()) return with_comma;
-  if (!with_comma.status.ok()) return with_point;
-  const auto difference =
-      std::ranges::mismatch(with_point.updates, with_comma.updates).in1;
-  if (difference != with_point.updates.end()) {
-    const Cells& cells =
-        table.rows[difference->first - table.header_row_number - 1];
-    const auto cell = std::ranges::find_if(cells, [](const std::string& text) {
-      return std::islessgreater(ParseCellNumber(text, '.'),
-                                ParseCellNumber(text, ','));
-    });
-    with_point.status = MakeRowError(
-        difference->first, QuoteCell(*cell) +
-                               " is ambiguous; pass --decimal-separator=point "
-                               "or --decimal-separator=comma");
-  }
-  return with_point;
+  if (updates.empty())
+    return absl::InvalidArgumentError(
+        "the file has no tenant below its header row");
+  return updates;
 }
 
 }  // namespace
@@ -181,18 +201,42 @@ absl::StatusOr<std::vector<TenantUpdate>> ParseTenantCsv(
     const std::string& text, const TenantCsvOptions& options) {
   ASSIGN_OR_RETURN(CsvTable table, ParseCsvTable(text, "name"));
   RETURN_IF_ERROR(ResolveColumns(options.ignored_columns, table));
-  ParsedTenants parsed = options.decimal_separator
-                             ? ParseRows(table, *options.decimal_separator)
-                             : ParseRowsUnambiguously(table);
-  RETURN_IF_ERROR(parsed.status);
-  if (parsed.updates.empty())
-    return absl::InvalidArgumentError(
-        "the file has no tenant below its header row");
-  std::vector<TenantUpdate> updates;
-  updates.reserve(parsed.updates.size());
-  for (auto& [row_number, update] : parsed.updates)
-    updates.push_back(std::move(update));
-  return updates;
+  std::string decimal_separators(table.columns.size(),
+                                 options.decimal_separator.value_or('.'));
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    if (!options.decimal_separator &&
+        std::ranges::count(kSettingColumns, table.columns[index]) > 0) {
+      ASSIGN_OR_RETURN(decimal_separators[index],
+                       FindDecimalSeparator(table, index));
+    }
+  }
+  return ParseRows(table, decimal_separators);
+}
+
+absl::Status CheckStateCell(const TenantUpdate& update, const Tenant* current,
+                            const Tenant& result) {
+  const auto has_state = [&](const Tenant& tenant) {
+    return update.state == GetStateName(tenant) ||
+           // The cap may have been reached in another month or ledger.
+           (update.state == "cap_reached" && !tenant.is_suspended &&
+            tenant.monthly_expert_calls != kUnlimited);
+  };
+  if (!update.state || has_state(result) ||
+      (current != nullptr ? has_state(*current)
+                          : update.state == "deleted" && result.is_suspended)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "state is read-only, and the import would leave the tenant {} {}; got "
+      "{}. Set "
+      "suspended, and empty the cell or pass --ignore-columns=state",
+      update.name, GetStateName(result), *update.state));
+}
+
+std::string FormatWeightCell(double weight) {
+  const std::string text = fmt::format("{}", weight);
+  return std::islessgreater(ParseCellNumber(text, ','), weight) ? text + '0'
+                                                                : text;
 }
 
 }  // namespace moeserve

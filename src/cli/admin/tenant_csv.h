@@ -13,7 +13,7 @@ namespace moeserve {
 struct TenantCsvOptions {
   // Any other unknown column is an error, since it may be a misspelled quota.
   std::vector<std::string> ignored_columns;
-  // '.' or ','. If absent, the file's numbers must be unambiguous.
+  // '.' or ','. If absent, the numbers of each column must be unambiguous.
   std::optional<char> decimal_separator;
 };
 
@@ -21,6 +21,15 @@ struct TenantCsvOptions {
 // results are valid and have distinct names. An error names the row.
 absl::StatusOr<std::vector<TenantUpdate>> ParseTenantCsv(
     const std::string& text, const TenantCsvOptions& options);
+
+// Fails unless the row's `state` is that of the tenant before or after the
+// import, since the import would ignore an edit. `current` is null for a new
+// one.
+absl::Status CheckStateCell(const TenantUpdate& update, const Tenant* current,
+                            const Tenant& result);
+
+// Writes 1.125 as 1.1250, which cannot be read as digit groups.
+std::string FormatWeightCell(double weight);
 
 }  // namespace moeserve
 

@@ -42,6 +42,19 @@ TEST(TenantCsvTest, DecimalSeparatorResolvesAnAmbiguousNumber) {
   EXPECT_EQ(ParseTenantCsv(text, {{}, ','}).value()[0].max_streams, 1000);
 }
 
+TEST(TenantCsvTest, EachColumnHasItsOwnDecimalSeparator) {
+  ASSERT_OK_AND_ASSIGN(
+      const auto updates,
+      ParseTenantCsv(
+          "name;weight;monthly_expert_calls\na;0.5;2.000.000\nb;1.125;500.000",
+          {}));
+  EXPECT_EQ(
+      updates,
+      (std::vector<TenantUpdate>{
+          {.name = "a", .weight = 0.5, .monthly_expert_calls = 2'000'000},
+          {.name = "b", .weight = 1.125, .monthly_expert_calls = 500'000}}));
+}
+
 TEST(TenantCsvTest, ErrorsNameTheRowAndTheCause) {
   for (const auto& [text, expected] :
        std::vector<std::pair<std::string, std::string>>{
@@ -57,6 +70,11 @@ TEST(TenantCsvTest, ErrorsNameTheRowAndTheCause) {
            {"name,max_streams\na,1.5", "row 2: max_streams must be"},
            {"name;weight\na;1,5\nb;1.5", "row 3: weight must be"},
            {"name;max_streams\na;1.000", "row 2: \"1.000\" is ambiguous"},
+           {"name;max_streams;weight\na;1.000;1\nb;1;0.5",
+            "row 2: \"1.000\" is ambiguous"},
+           {"name;weight;monthly_expert_calls\na;1.125;2.000.000",
+            "row 2: \"1.125\" is ambiguous"},
+           {"name,suspended,state\na,false,paused", "row 2: state must be"},
            {"name,state\na,suspended", "row 1: the column state is read-only"},
            {"name,suspended\na,maybe", "row 2: suspended must be"},
            {"name\n\"a\nb", "row 2: a quote is not closed"}}) {

@@ -25,13 +25,13 @@ absl::Status ValidateQuota(std::string_view field,
       field, fmt::format("{} must be at least 0; got {}", field, *quota));
 }
 
+}  // namespace
+
 const char* GetStateName(const Tenant& tenant) {
   if (tenant.is_deleted) return "deleted";
   if (tenant.is_suspended) return "suspended";
   return tenant.is_cap_reached ? "cap_reached" : "active";
 }
-
-}  // namespace
 
 absl::Status ValidateTenantName(std::string_view name) {
   const auto is_allowed = [](char character) {

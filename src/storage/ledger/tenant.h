@@ -74,6 +74,8 @@ std::string GenerateApiKey();
 std::string GetApiKeyId(std::string_view api_key);
 std::string ConvertKeyHashToId(const std::string& key_hash);
 
+const char* GetStateName(const Tenant& tenant);
+
 // Returns the name, quotas, weight and state. No limit is null.
 boost::json::object ConvertTenantToJson(const Tenant& tenant);
 
