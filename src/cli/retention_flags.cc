@@ -1,5 +1,7 @@
 #include "cli/retention_flags.h"
 
+#include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "cli/flag_types.h"
 #include "storage/ledger/retention_store.h"
 
@@ -7,7 +9,7 @@ namespace moeserve {
 namespace {
 
 // A bare number up to ten years' worth may be meant as days. Reading it as
-// seconds would delete records.
+// seconds would delete records, and so would reading months as minutes.
 std::string RequireUnitIfAmbiguous(const std::string& text) {
   constexpr double kMaxDayCount = 3660;
   double count = 0;
@@ -15,6 +17,12 @@ std::string RequireUnitIfAmbiguous(const std::string& text) {
     throw CLI::ValidationError(
         fmt::format("must have a unit, such as {0}d for days or {0}s for "
                     "seconds; got \"{0}\"",
+                    text));
+  }
+  if (absl::EndsWithIgnoreCase(absl::StripAsciiWhitespace(text), "m")) {
+    throw CLI::ValidationError(
+        fmt::format("must have the unit min for minutes, or give months in "
+                    "days, such as 90d; got \"{}\"",
                     text));
   }
   return text;

@@ -209,7 +209,9 @@ def test_clusters_of_two_models_share_keys_and_bills(start_cluster, tmp_path):
 @pytest.mark.parametrize("flag, expected_text", [
     ("--retention=90", "90d for days"),
     ("--dispute-period=60", "60d for days"),
-    ("--retention=3m", "at least --resume-window = 900s; got 180s"),
+    ("--retention=18m", "months in days"),
+    ("--dispute-period=3M", "months in days"),
+    ("--retention=3min", "at least --resume-window = 900s; got 180s"),
     ("--retention=0.1 Hours", "got 360s"),
     ("--drain-timeout=3mo", "--drain-timeout: must be a duration"),
 ])
