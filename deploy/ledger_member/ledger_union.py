@@ -10,7 +10,8 @@ from ledger_migration import begin_as_owner, fetch_value, has_ledger, migrate_le
 from member_config import SOURCE_DIRECTORY
 from wal_replay import RestoreError
 
-UNION_FILES = ["union.sql", "union_tenants.sql", "union_bills.sql"]
+UNION_FILES = ["union.sql", "union_tenants.sql", "union_requests.sql", "union_bills.sql",
+               "union_check.sql"]
 
 
 class ExportTooShortError(Exception):
@@ -41,6 +42,9 @@ def unite_with_export(cursor: Any, export: LedgerExport, unverified_keys: str | 
         raise ExportTooShortError(start_time)
     cursor.execute("SELECT pg_temp.unite_copies(%s, %s)",
                    [unverified_keys or "refuse", has_revocation_records])
+    if count := fetch_value(cursor, "count(*) FROM usage_changes WHERE max_missing_calls > 0"):
+        logging.warning("%d sums may be billed too little; the warnings above and the table "
+                        "unproven_periods name their periods", count)
     return True
 
 

@@ -1,116 +1,15 @@
--- The union of requests, and the usage that follows from it; see union.sql.
+-- The usage that follows from the union of requests; see union.sql.
 --
 -- A request's bill only grows, so the union takes the maximum for each id. The usage of
 -- a bucket, which is one tenant and creation time, becomes the largest of three lower
--- bounds: each copy's usage, and the sum of the united bills. What the postings lack is
--- posted like any other late bill, so no final period changes.
+-- bounds: each copy's usage with what it certainly lacks, and the sum of the united
+-- bills. What the postings lack is posted like any other late bill, so no final period
+-- changes.
 
 -- Before `detail_start`, usage has a resolution of 900 s.
 CREATE FUNCTION pg_temp.get_bucket(unix_time bigint, detail_start bigint)
 RETURNS bigint LANGUAGE sql IMMUTABLE RETURN
   CASE WHEN unix_time < detail_start THEN unix_time / 900 * 900 ELSE unix_time END;
-
--- Loads the requests of both copies that were created from `start_time` on, or in an
--- earlier quarter of an hour in which one of the tenant's may have changed since.
-CREATE FUNCTION pg_temp.load_records(start_time bigint) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  columns CONSTANT text := 'id, tenant_id, created_time, prompt_tokens, cached_tokens, '
-                           'prompt_calls, calls_per_token, billed_tokens';
-  schema_name text;
-BEGIN
-  CREATE TEMPORARY TABLE changed_quarters AS
-    SELECT DISTINCT tenant_id, created_time / 900 AS quarter, true AS has_changed FROM (
-      SELECT tenant_id, created_time FROM postings
-      WHERE coalesce(posting_time >= start_time, true)
-      UNION ALL SELECT tenant_id, created_time FROM requests JOIN streams USING (id)
-      UNION ALL SELECT tenant_id, created_time
-      FROM previous.requests JOIN previous.streams USING (id)) AS changes;
-  ANALYZE changed_quarters;
-  CREATE TEMPORARY TABLE records (
-    id text COLLATE "C", tenant_id bigint, created_time bigint, prompt_tokens integer,
-    cached_tokens integer, prompt_calls bigint, calls_per_token integer,
-    billed_tokens integer, status text, token_count integer, has_stream boolean,
-    is_ledger boolean);
-  FOREACH schema_name IN ARRAY '{previous, public}'::text[] LOOP
-    EXECUTE format('
-      INSERT INTO records SELECT copy.*, %1$L = ''previous'' FROM (
-        SELECT %2$s, status, greatest(length(tokens || recent_tokens) / 4, reported_tokens),
-               streams.id IS NOT NULL
-        FROM %1$I.requests LEFT JOIN %1$I.streams USING (id)
-        UNION ALL SELECT %2$s, status, NULL, false FROM %1$I.archived_requests
-        UNION ALL SELECT %2$s, NULL, NULL, false FROM %1$I.retained_bills) AS copy
-        LEFT JOIN changed_quarters AS changed
-          ON (changed.tenant_id, quarter) = (copy.tenant_id, created_time / 900)
-      WHERE created_time >= $1 / 900 * 900 OR has_changed', schema_name, columns)
-      USING start_time;
-  END LOOP;
-  ANALYZE records;
-END $$;
-
--- Deletes the content of the requests `ids`, and fails each request that has no stream.
-CREATE FUNCTION pg_temp.end_resume_windows(ids text[]) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  DELETE FROM streams WHERE id IN (SELECT unnest(ids));
-  DELETE FROM payloads WHERE id IN (SELECT unnest(ids));
-  UPDATE requests SET status = 'failed', error_code = 'gateway_lost',
-      error_message = 'the gateway of this request stopped responding'
-    WHERE status = 'running' AND id IN (SELECT id FROM united_records)
-      AND NOT EXISTS (SELECT FROM streams WHERE streams.id = requests.id);
-END $$;
-
--- A request keeps the ledger's record, owner and content, unless only the backup has its
--- outcome. It is billed for the tokens of both, or if it still runs, when it ends.
-CREATE FUNCTION pg_temp.unite_requests() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  ledger_start bigint := coalesce((SELECT retained_since FROM previous.archive_state), 0);
-  backup_start bigint := (SELECT retained_since FROM archive_state);
-BEGIN
-  -- The other copy may have billed an expired request in full, and then deleted it.
-  CREATE TEMPORARY TABLE united_records AS
-    SELECT id, tenant_id, created_time, prompt_tokens, cached_tokens, prompt_calls,
-           calls_per_token, is_ledger AND status IS NOT NULL AS is_ledger, is_expired,
-           max_count AS token_count,
-           CASE WHEN is_ledger AND status = 'running' AND has_stream AND NOT is_expired
-                THEN max_billed ELSE greatest(max_billed, nullif(max_count, 0))
-           END AS billed_tokens
-    FROM (SELECT DISTINCT ON (id) *, max(billed_tokens) OVER copies AS max_billed,
-                 max(token_count) OVER copies AS max_count,
-                 count(status) OVER copies = 1 AND created_time
-                   < CASE WHEN is_ledger THEN backup_start ELSE ledger_start END AS is_expired
-          FROM records WINDOW copies AS (PARTITION BY id)
-          ORDER BY id, status IS NULL, status = 'completed' DESC, status = 'cancelled' DESC,
-                   is_ledger DESC) AS selected;
-  ANALYZE united_records;
-
-  PERFORM create_partition(min(created_time)) FROM previous.archived_requests
-    GROUP BY created_time / 86400;
-  -- After a loss, each copy may have used one idempotency key for another request.
-  UPDATE requests AS backup SET idempotency_hash = NULL FROM previous.requests AS ledger
-    WHERE (ledger.tenant_id, ledger.idempotency_hash)
-          = (backup.tenant_id, backup.idempotency_hash) AND ledger.id <> backup.id;
-  -- A stream whose payload the ledger has lost keeps the backup's.
-  PERFORM pg_temp.replace_rows('payloads', 'id', 'SELECT id FROM united_records WHERE is_ledger
-    EXCEPT (SELECT id FROM previous.streams EXCEPT SELECT id FROM previous.payloads)');
-  -- Only the deletion of a payload deletes a shared one, so each must have a payload.
-  PERFORM pg_temp.replace_rows('shared_payloads', 'shared_id',
-    'SELECT shared_id FROM previous.shared_payloads INTERSECT SELECT shared_id FROM payloads');
-  PERFORM pg_temp.replace_rows(table_name, key_columns,
-                               'SELECT id FROM united_records WHERE is_ledger')
-    FROM union_rules WHERE rule = 'request';
-  PERFORM pg_temp.replace_rows('retained_outputs', 'id');
-  PERFORM pg_temp.replace_rows('retained_bills', 'id');
-
-  PERFORM pg_temp.end_resume_windows(ARRAY(SELECT id FROM united_records WHERE is_expired));
-  UPDATE requests SET billed_tokens = united.billed_tokens,
-      reported_tokens = greatest(reported_tokens, token_count)
-    FROM united_records AS united WHERE united.id = requests.id
-      AND (united.billed_tokens IS DISTINCT FROM requests.billed_tokens OR status = 'running');
-  UPDATE archived_requests AS archived SET billed_tokens = united.billed_tokens
-    FROM united_records AS united
-    WHERE (united.id, united.created_time) = (archived.id, archived.created_time)
-      AND united.billed_tokens IS DISTINCT FROM archived.billed_tokens;
-  UPDATE archive_state SET retained_since = greatest(backup_start, ledger_start);
-END $$;
 
 -- Returns what a request with `token_count` billed tokens adds to the usage.
 CREATE FUNCTION pg_temp.get_bill(prompt_tokens integer, cached_tokens integer,
@@ -121,11 +20,43 @@ RETURNS bigint[] LANGUAGE sql IMMUTABLE RETURN CASE WHEN token_count IS NOT NULL
         CASE WHEN token_count > 0 THEN prompt_calls + token_count * calls_per_token ELSE 0 END]
   END;
 
+-- Without its adjustments, the ledger's rollups would count a late bill in the wrong
+-- bucket. Then it lacks those of the backup, or has buckets above and below their bills.
+CREATE FUNCTION pg_temp.has_lost_adjustments(fork_time bigint) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM previous.usage_adjustments) THEN RETURN false; END IF;
+  RETURN EXISTS (SELECT FROM usage_adjustments WHERE start_time < fork_time) OR EXISTS (
+    SELECT FROM (
+      SELECT tenant_id, sum(expert_calls) AS excess FROM (
+        SELECT tenant_id, start_time, expert_calls FROM previous.usage_rollups
+        WHERE span_seconds = 1
+        UNION ALL SELECT tenant_id, start_time, expert_calls FROM previous.usage_deltas
+        UNION ALL SELECT tenant_id, created_time, -prompt_calls - billed_tokens * calls_per_token
+        FROM previous.requests WHERE billed_tokens > 0
+        UNION ALL SELECT tenant_id, created_time, -prompt_calls - billed_tokens * calls_per_token
+        FROM previous.archived_requests WHERE billed_tokens > 0) AS parts
+      WHERE start_time >= (SELECT detail.start_time FROM previous.usage_detail AS detail)
+      GROUP BY tenant_id, start_time) AS buckets
+    GROUP BY tenant_id HAVING min(excess) < 0 AND max(excess) > 0);
+END $$;
+
 -- Takes the ledger's postings in [start_time, end_time), and the backup's elsewhere.
 -- Computes the change of each bucket's rollups, and the usage that is then not posted.
+--
+-- Only one history bills a bucket without retaining the bills, and each copy has a prefix
+-- of it. So the exact usage is that of the copy with the longer prefix, plus what it lacks
+-- of the branches. Without its records, that lies between what it lacks of the requests
+-- that it has as running or that exist only on a branch, and what it lacks of all that have
+-- continued on one.
 CREATE FUNCTION pg_temp.compare_usage(start_time bigint, end_time bigint, detail_start bigint)
 RETURNS void LANGUAGE plpgsql AS $$
 #variable_conflict use_variable
+DECLARE
+  -- Only an intact copy that has missed a restore certainly lacks a retained bill.
+  incomplete_copies boolean[] := ARRAY(
+    SELECT NOT is_ledger FROM restore_histories
+    WHERE has_own_restore AND NOT EXISTS (SELECT FROM unreadable_tables));
 BEGIN
   CREATE TEMPORARY TABLE usage_changes AS
     WITH parts (kind, is_ledger, tenant_id, unix_time, usage) AS (
@@ -144,6 +75,22 @@ BEGIN
       UNION ALL SELECT 'united', NULL, tenant_id, created_time, pg_temp.get_bill(
         prompt_tokens, cached_tokens, prompt_calls, calls_per_token, billed_tokens)
       FROM united_records
+      UNION ALL SELECT CASE WHEN is_certain THEN 'lacking' ELSE 'uncertain' END,
+        copy.is_ledger, tenant_id, created_time, ARRAY(
+          SELECT united - coalesce(known, 0) FROM unnest(
+            pg_temp.get_bill(prompt_tokens, cached_tokens, prompt_calls, calls_per_token,
+                             billed_tokens),
+            pg_temp.get_bill(prompt_tokens, cached_tokens, prompt_calls, calls_per_token,
+                             greatest(known_tokens, CASE WHEN NOT is_certain THEN max_base END))
+          ) AS amounts (united, known))
+      FROM united_records, LATERAL (
+          VALUES (true, ledger_tokens, runs_in_ledger, is_on_backup_branch),
+                 (false, backup_tokens, runs_in_backup, is_on_ledger_branch))
+        AS copy (is_ledger, known_tokens, is_running, is_on_other_branch), LATERAL (
+          VALUES (is_running IS TRUE AND NOT EXISTS (SELECT FROM unreadable_tables)
+                  OR is_only_on_branch AND copy.is_ledger = ANY (incomplete_copies)))
+        AS evidence (is_certain)
+      WHERE (is_certain OR is_on_other_branch) AND billed_tokens IS DISTINCT FROM known_tokens
     ), sums AS (
       SELECT parts.tenant_id, pg_temp.get_bucket(unix_time, detail_start) AS bucket, metric,
              sum(amount * (kind = 'rollup' AND is_ledger)::integer) AS ledger_rollup,
@@ -152,6 +99,10 @@ BEGIN
              sum(amount * (kind = 'rollup' AND NOT is_ledger)::integer) AS backup_rollup,
              sum(amount * (kind = 'posted' AND NOT is_ledger)::integer) AS backup_posted,
              sum(amount * (kind = 'created' AND NOT is_ledger)::integer) AS backup_created,
+             sum(amount * (kind = 'lacking' AND is_ledger)::integer) AS ledger_lacking,
+             sum(amount * (kind = 'uncertain' AND is_ledger)::integer) AS ledger_uncertain,
+             sum(amount * (kind = 'lacking' AND NOT is_ledger)::integer) AS backup_lacking,
+             sum(amount * (kind = 'uncertain' AND NOT is_ledger)::integer) AS backup_uncertain,
              sum(amount * (kind = 'kept')::integer) AS kept_adjustments,
              sum(amount * (kind = 'bill')::integer) AS ledger_bills,
              sum(amount * (kind = 'united')::integer) AS united_bills
@@ -163,15 +114,19 @@ BEGIN
            bool_or(ledger_direct + ledger_created > united_bills) AS has_unknown_bills,
            array_agg(CASE WHEN is_from_ledger THEN ledger_direct + ledger_posted - backup_rollup
                           ELSE 0 END ORDER BY metric) AS rollup_change,
-           array_agg(greatest(ledger_direct + ledger_created, backup_direct + backup_created,
-                              united_bills) - kept_adjustments
+           max(greatest(ledger_bound + ledger_uncertain, backup_bound + backup_uncertain)
+               - greatest(ledger_bound, backup_bound, united_bills))
+             FILTER (WHERE metric = 5) AS max_missing_calls,
+           array_agg(greatest(ledger_bound, backup_bound, united_bills) - kept_adjustments
                      - CASE WHEN is_from_ledger THEN ledger_direct ELSE backup_direct END
                      ORDER BY metric) AS unposted
     -- Direct usage is posted in its own bucket. The bills repair a damaged rollup.
     FROM sums, LATERAL (VALUES (
       bucket >= start_time AND bucket < end_time, backup_rollup - backup_posted,
       greatest(ledger_rollup - ledger_posted, ledger_bills - ledger_created, 0)))
-      AS terms (is_from_ledger, backup_direct, ledger_direct)
+      AS terms (is_from_ledger, backup_direct, ledger_direct), LATERAL (VALUES (
+      ledger_direct + ledger_created + ledger_lacking,
+      backup_direct + backup_created + backup_lacking)) AS bounds (ledger_bound, backup_bound)
     GROUP BY tenant_id, bucket;
 END $$;
 
@@ -240,4 +195,21 @@ BEGIN
     final_time = greatest(ledger_final_time, backup_final_time);
   INSERT INTO capped_months TABLE united_months;
   PERFORM pg_temp.post_usage('unposted');
+END $$;
+
+CREATE FUNCTION pg_temp.report_unproven_periods() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  period record;
+BEGIN
+  FOR period IN
+    INSERT INTO unproven_periods
+      SELECT tenant_id, bucket / 900 * 900, sum(max_missing_calls) FROM usage_changes
+      WHERE max_missing_calls > 0 GROUP BY 1, 2 ORDER BY 1, 2
+    RETURNING *
+  LOOP
+    RAISE WARNING 'the requests of tenant % from Unix time % to % may be billed up to % expert '
+      'calls too little, because a copy no longer has their records',
+      (SELECT name FROM tenants WHERE id = period.tenant_id), period.start_time,
+      period.start_time + 900, period.max_missing_calls;
+  END LOOP;
 END $$;

@@ -30,7 +30,7 @@ def test_a_backup_of_the_previous_release_is_restored_after_the_upgrade(
         ledger.client = deployment.create_tenant("acme")
         bills = ledger.complete_requests(2)
         target_time = ledger.mark_time()
-        ledger.set_weight(2)
+        ledger.set_marker(2)
 
         inventory = (deployment.directory / "inventory.toml").read_text()
         run_generator(inventory, deployment.directory).check_returncode()
@@ -49,6 +49,6 @@ def test_a_backup_of_the_previous_release_is_restored_after_the_upgrade(
 
         assert ledger.fetch_metric("archive_gap") == 0
         ledger.restore("--time", target_time)
-        assert ledger.fetch_weight() == 1
+        assert ledger.fetch_marker() == 1
         assert bills.items() <= ledger.fetch_bills().items()
         ledger.complete_requests(1)

@@ -118,13 +118,14 @@ class BackedUpLedger:
         self.run_sql(self.wait_for_primary(), "SELECT pg_logical_emit_message(true, '', '')")
         return target_time
 
-    def set_weight(self, weight):
-        """Unlike a bill, a weight returns to its value at the target, which it so identifies."""
-        self.call_admin("PUT", "acme", {"weight": weight})
+    def set_marker(self, marker):
+        """Unlike the ledger, it returns to its value at the target, which it so identifies."""
+        self.run_sql(self.wait_for_primary(), f"COMMENT ON DATABASE moeserve IS '{marker}'")
 
-    def fetch_weight(self):
-        admin = self.deployment.make_admin_client()
-        return wait_until(lambda: try_get_json(admin, "/admin/tenants/acme"), "acme")["weight"]
+    def fetch_marker(self):
+        """Returns 1 before the first set_marker()."""
+        return int(self.run_sql(self.wait_for_primary(), "SELECT shobj_description(oid, "
+                                "'pg_database') FROM pg_database WHERE datname = 'moeserve'") or 1)
 
     def find_standby(self):
         primary = self.wait_for_primary()

@@ -2,12 +2,18 @@
 of a point-in-time restore and for the end of its archive."""
 
 import contextlib
+import os
+import re
+import shlex
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
 
 import psycopg2
+import pytest
 
+import ledger_union
 from harness.program import REPOSITORY_ROOT
 from ledger_export import export_ledger
 from ledger_union import ExportTooShortError, finish_restore
@@ -15,6 +21,7 @@ from wal_replay import RestoreError
 
 PROMPT_CALLS, CALLS_PER_TOKEN = 92, 96
 RESTORE_METHODS = ["dump", "point_in_time"]
+PSQL = shutil.which("psql")
 EMPTY_LEDGER = "DROP SCHEMA public CASCADE; CREATE SCHEMA public"
 
 
@@ -51,6 +58,8 @@ def restore_to_target(latest, target, unverified_keys=None, start_time=1 << 32):
                 finish_restore(cursor, export, unverified_keys)
     except ExportTooShortError as error:
         restore_to_target(latest, target, unverified_keys, error.start_time)
+    except psycopg2.Error as error:
+        raise RestoreError(error) from error
 
 
 def restore_dump(ledger, dump_file, method, create_target, unverified_keys=None):
@@ -64,6 +73,31 @@ def restore_dump(ledger, dump_file, method, create_target, unverified_keys=None)
     if result.returncode:
         raise RestoreError(result.stderr)
     return ledger
+
+
+def list_union_steps():
+    """Returns the start of each distinct statement with which the union calls its own functions."""
+    return sorted({step for name in ledger_union.UNION_FILES for step in re.findall(
+        r"(?m)^  (PERFORM pg_temp\.\w+\((?:'\w+')?)",
+        (ledger_union.SOURCE_DIRECTORY / name).read_text())})
+
+
+@contextlib.contextmanager
+def edit_union(step, replacement):
+    """Replaces the text `step` in the SQL of both methods. In `replacement`, & stands for it."""
+    script = f"s/{step}/{replacement}/"
+    with tempfile.TemporaryDirectory() as name, pytest.MonkeyPatch.context() as patch:
+        directory = Path(name)
+        for file_name in ledger_union.UNION_FILES:
+            (directory / file_name).write_bytes(subprocess.check_output(
+                ["sed", script, ledger_union.SOURCE_DIRECTORY / file_name]))
+        (directory / "psql").write_text(f"""#!/bin/sh
+            case $1 in --file=*) file=${{1#--file=}}; shift;; *) exec {PSQL} "$@";; esac
+            sed {shlex.quote(script)} "$file" | {PSQL} --file=- "$@" """)
+        (directory / "psql").chmod(0o755)
+        patch.setattr(ledger_union, "SOURCE_DIRECTORY", directory)
+        patch.setenv("PATH", name, prepend=os.pathsep)
+        yield
 
 
 def format_accept(request_id, created_time, tenant="acme", prompt_tokens=2,

@@ -52,11 +52,13 @@ def test_roles_and_commands_work(pooled_ledger, start_cluster, dump_file, tmp_pa
     pooled_ledger.run_command("tenant", "delete", "other")
     pooled_ledger.run_command("backup", dump_file)
     pooled_ledger.run_command("tenant", "update", "imported", "--max-streams=7")
+    pooled_ledger.run_sql("DELETE FROM revoked_api_keys")
 
     pooled_ledger.run_command("restore", dump_file)
 
     tenants = {row["name"]: row for row in pooled_ledger.read_report("tenant", "list")}
-    assert tenants["imported"]["max_streams"] != 7 and tenants["other"]["state"] == "deleted"
+    assert tenants["imported"]["max_streams"] == 7 and tenants["other"]["state"] == "deleted"
+    assert pooled_ledger.read_report("tenant", "list-keys", "other", "--include-revoked")
     [usage] = pooled_ledger.read_report("usage", "--tenant=acme")
     assert usage["expert_calls"] == stream.usage["expert_calls"]
     assert stream.request_id in pooled_ledger.run_command("requests", "--tenant=acme").stdout

@@ -17,15 +17,15 @@ ROUND_COUNT = 3
 
 
 class Model:
-    """A restore returns the weight of its target time, and keeps all bills and keys."""
+    """A restore returns the marker of its target time, and keeps all bills and keys."""
 
     def __init__(self, ledger, generator):
         self.ledger = ledger
         self.generator = generator
         self.bills = {}
         self.key_ids = self.fetch_key_ids()
-        self.weight = 1
-        self.snapshots = {}  # The weights by time.
+        self.marker = 1
+        self.snapshots = {}  # The markers by time.
 
     def fetch_key_ids(self):
         return {key["key_id"] for key in self.ledger.call_admin("GET", "acme/keys")["data"]}
@@ -41,16 +41,16 @@ class Model:
 
     def send_load(self):
         self.bills = self.bills | self.ledger.complete_requests(self.generator.randint(1, 3))
-        self.weight = len(self.snapshots) + 2
-        self.ledger.set_weight(self.weight)
-        self.snapshots[self.ledger.mark_time()] = self.weight
+        self.marker = len(self.snapshots) + 2
+        self.ledger.set_marker(self.marker)
+        self.snapshots[self.ledger.mark_time()] = self.marker
 
     def restore(self):
         target_time = self.generator.choice([None, *self.snapshots])
         print(f"restore to {target_time} of {list(self.snapshots)}")
         self.ledger.restore(*[f"--time={target_time}"] * bool(target_time))
-        self.weight = self.snapshots.get(target_time, self.weight)
-        assert self.ledger.fetch_weight() == self.weight
+        self.marker = self.snapshots.get(target_time, self.marker)
+        assert self.ledger.fetch_marker() == self.marker
         assert self.ledger.fetch_bills() == self.bills
         assert self.fetch_key_ids() == self.key_ids
         self.add_key()

@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 from harness.client import Client
+from harness.deployment import try_get_json
 from harness.ledger import Ledger, get_ledger
 from harness.ledger_copies import run_query
 from harness.load import wait_for_status
@@ -95,8 +96,8 @@ def test_restore_keeps_revocations_suspensions_and_newer_keys(start_cluster, dum
     assert report == [{"tenant": name, "suspended": name == "tenant-1", "valid_keys": 1}
                       for name in ["tenant-0", "tenant-1", "newer"]]
     admin = cluster.make_admin_client()
-    wait_until(lambda: admin.get_json("/admin/tenants")["data"][0]["weight"] == 1,
-               "the restored tenants")
+    tenants = wait_until(lambda: try_get_json(admin, "/admin/tenants"), "the restored tenants")
+    assert tenants["data"][0]["weight"] == 5
     assert revoked_client.complete(BODY).status == 401
     assert cluster.make_client(tenant=1).complete(BODY).status == 403
     wait_until(lambda: ledger.count_requests() == 2, "the bills from before the restore")
@@ -201,9 +202,9 @@ def test_restore_reaches_the_primary_and_waits_for_a_standby(start_cluster, dump
     for index in range(len(hosts)):
         rotated_url = url.replace(",".join(hosts), ",".join(hosts[index:] + hosts[:index]))
         wait_for_status(cluster.make_client(), BODY, 200)
-        ledger.run_command("tenant", "update", "tenant-0", "--weight=5")
+        run_query(ledger, "COMMENT ON TABLE tenants IS 'after the dump'")
         Ledger(rotated_url, dump_file.with_name("url")).run_command("restore", dump_file)
-        assert ledger.read_report("tenant", "list")[0]["weight"] == 1
+        assert run_query(ledger, "SELECT obj_description('tenants'::regclass)") == [(None,)]
         assert ledger.count_requests() == index + 1
 
     with open_session(ledger.url) as session, stall_replication(session, cluster.process.pid), \

@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from harness.backups import BackedUpLedger
 from harness.deployment import SMALL_NODE_FLAGS, run_deployment, try_get_json
 from harness.files import create_temporary_directory
 from harness.load import SHORT_BODY
@@ -52,6 +53,8 @@ def test_restore_returns_to_a_time_after_the_base_backup(deployment):
     admin = deployment.make_admin_client()
     admin.request("PUT", "/admin/tenants/acme",
                   {"weight": 2, "monthly_expert_calls": 10**9}).parse_json(200)
+    ledger = BackedUpLedger(deployment, [])
+    ledger.set_marker(2)
     hosts[0].run(*PGBACKREST, "check")  # Archives the current WAL segment.
     for host in hosts:
         host.stop_unit(LEDGER_UNIT)
@@ -70,8 +73,9 @@ def test_restore_returns_to_a_time_after_the_base_backup(deployment):
     assert [record["id"] for record in page["data"]] == [later.request_id, earlier.request_id]
     assert client.get_json("/v1/usage")["expert_calls"] == \
         earlier.usage["expert_calls"] + later.usage["expert_calls"]
-    wait_until(lambda: admin.get_json("/admin/tenants/acme")["weight"] == 1, "the target's weight")
-    assert admin.get_json("/admin/tenants/acme")["monthly_expert_calls"] == 10**9
+    assert ledger.fetch_marker() == 1
+    tenant = admin.get_json("/admin/tenants/acme")
+    assert (tenant["weight"], tenant["monthly_expert_calls"]) == (2, 10**9)
     deployment.wait_for_gateway(deployment.hosts["worker"])
     assert client.open_stream(SHORT_BODY).read_to_end().is_done
     hosts[0].run(*PGBACKREST, "check")

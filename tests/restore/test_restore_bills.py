@@ -115,7 +115,6 @@ def test_requests_keep_the_bills_of_different_branches(
         assert fetch_usage(ledger, END_TIME) == final_usage
 
 
-@mark_known_issue("without its records, the ledger's usage may or may not include the backup's")
 def test_a_backup_from_between_two_losses_is_exact_past_retention(ledger, tmp_path):
     ledger.run_command("backup", tmp_path / "empty")
     bill_request(ledger, "first", CREATED_TIME, 5)
@@ -128,9 +127,69 @@ def test_a_backup_from_between_two_losses_is_exact_past_retention(ledger, tmp_pa
 
     ledger.run_command("restore", tmp_path / "second", "--unverified-keys=keep")
 
-    assert fetch_usage(ledger) in (sum_bills(9), sum_bills(5, 9))
+    assert fetch_usage(ledger) == sum_bills(5, 9)
+    assert run_query(ledger, "TABLE unproven_periods") == []
+
+
+@mark_known_issue("without its records, the ledger's usage may or may not include the backup's")
+def test_a_restore_names_the_period_of_a_request_that_both_branches_may_have_billed(
+        ledger, tmp_path):
+    for request_id in ("first", "second"):
+        bill_request(ledger, request_id, CREATED_TIME, 1)
+    ledger.run_command("backup", tmp_path / "common")
+    run_query(ledger, format_progress("first", 5))
+    ledger.run_command("backup", tmp_path / "first")
+    replace_lost_ledger(ledger, tmp_path / "common")
+    run_query(ledger, format_progress("second", 9))
+    ledger.run_command("backup", tmp_path / "second")
+    replace_lost_ledger(ledger, tmp_path / "first")
+    expire_records(ledger)
+
+    result = ledger.run_command("restore", tmp_path / "second", "--unverified-keys=keep")
+
+    start_time = CREATED_TIME // 900 * 900
+    assert f"tenant acme from Unix time {start_time} to {start_time + 900}" in result.stderr
+    [(missing_calls,)] = run_query(ledger, "SELECT max_missing_calls FROM unproven_periods")
+    assert 0 <= sum_bills(5, 9)[-1] - fetch_usage(ledger)[-1] <= missing_calls
     with check_known_issue():
         assert fetch_usage(ledger) == sum_bills(5, 9)
+
+
+def test_an_undone_accept_stays_undone(ledger, restore, dump_file):
+    run_query(ledger, format_accept("running", CREATED_TIME) + format_accept("ended", CREATED_TIME)
+              + "SELECT end_without_owner(streams) FROM streams WHERE id = 'ended'")
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, "SELECT release_claims('{running, ended}', '{1, 1}')")
+
+    check_bills(restore(ledger, dump_file), {})
+
+
+def test_a_backup_without_its_records_deletes_none(ledger, create_ledger, dump_file):
+    bill_request(ledger, "request", CREATED_TIME - 2000, 9)
+    run_query(ledger, "SELECT delete_content('0', 2000)")
+    finalize_periods(ledger, END_TIME)
+    ledger.run_command("backup", dump_file)
+    damaged = load_dump(create_ledger("damaged"), dump_file)
+    run_query(damaged, "TRUNCATE requests")
+    damaged.run_command("backup", dump_file)
+
+    ledger.run_command("restore", dump_file)
+
+    check_bills(ledger, {"request": 9})
+
+
+@pytest.mark.parametrize("is_dumped", [False, True])
+def test_lost_adjustments_are_not_billed_again(ledger, restore, dump_file, is_dumped):
+    run_query(ledger, format_accept("request", CREATED_TIME))
+    finalize_periods(ledger, END_TIME)
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, format_progress("request", 9))
+    finalize_periods(ledger, END_TIME)
+    if is_dumped:
+        ledger.run_command("backup", dump_file)
+    run_query(ledger, "TRUNCATE usage_adjustments")
+
+    check_bills(restore(ledger, dump_file, "keep"), {"request": 9})
 
 
 def test_a_backup_from_before_an_accepted_loss_is_exact_past_retention(
@@ -305,6 +364,20 @@ def test_a_deleted_record_is_resumable_only_if_its_bill_is_known(ledger, restore
 
         assert fetch_usage(ledger) == sum_bills(3, 9)
         assert run_query(ledger, "SELECT id FROM streams") == [("unchanged",)]
+
+
+@mark_known_issue("the usage of a second does not show which of its requests has continued")
+def test_a_deleted_record_returns_with_its_whole_bill(ledger, dump_file):
+    for request_id in ("unchanged", "continued"):
+        bill_request(ledger, request_id, CREATED_TIME, 2)
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, format_progress("continued", 9) + "TRUNCATE requests, streams, payloads")
+
+    ledger.run_command("restore", dump_file)
+
+    assert fetch_usage(ledger) == sum_bills(2, 9)
+    with check_known_issue():
+        check_bills(ledger, {"unchanged": 2, "continued": 9})
 
 
 def test_a_restore_brings_back_lost_payloads(ledger, restore, dump_file):

@@ -21,15 +21,15 @@ def test_restores_follow_the_timeline_of_their_target_and_keep_restrictions():
         bills = ledger.complete_requests(2)
         first_time = ledger.mark_time()
         bills |= ledger.complete_requests(2)
-        ledger.set_weight(2)
+        ledger.set_marker(2)
         second_time = ledger.mark_time()
         ledger.take_backup()
         ledger.call_admin("DELETE", f"acme/keys/{key['key_id']}")
         ledger.call_admin("PUT", "suspended", {"suspended": True})
 
         ledger.restore(f"--time={first_time}")
-        assert (ledger.fetch_weight(), ledger.fetch_bills()) == (1, bills)
-        ledger.set_weight(3)
+        assert (ledger.fetch_marker(), ledger.fetch_bills()) == (1, bills)
+        ledger.set_marker(3)
         # This normally precedes the new timeline's first backup.
         third_time = ledger.mark_time()
         ledger.wait_for_backups(3)
@@ -41,10 +41,10 @@ def test_restores_follow_the_timeline_of_their_target_and_keep_restrictions():
         ledger.hosts[0].run("rm", "-r", DATA_DIRECTORY)
         ledger.run_restore(f"--time={second_time}")
         ledger.start_restored_ledger()
-        assert (ledger.fetch_weight(), ledger.fetch_bills()) == (2, bills)
+        assert (ledger.fetch_marker(), ledger.fetch_bills()) == (2, bills)
 
         ledger.restore(f"--time={third_time}")
-        assert (ledger.fetch_weight(), ledger.fetch_bills()) == (3, bills)
+        assert (ledger.fetch_marker(), ledger.fetch_bills()) == (3, bills)
         revoked_client = ledger.deployment.make_client(key["api_key"])
         assert [client.request("POST", "/v1/completions", {"prompt": "Hi", "max_tokens": 1}).status
                 for client in (ledger.client, revoked_client, suspended_client)] == [200, 401, 403]
@@ -71,7 +71,7 @@ def test_a_time_during_a_failover_is_restored():
     with run_backed_up_ledger() as ledger:
         ledger.archive_wal()  # Restarts archive_timeout.
         bills = ledger.complete_requests(2)
-        ledger.set_weight(2)
+        ledger.set_marker(2)
         segment = ledger.run_sql(ledger.wait_for_primary(),
                                  "SELECT pg_walfile_name(pg_current_wal_lsn())")
 
@@ -81,11 +81,11 @@ def test_a_time_during_a_failover_is_restored():
 
         target_time = ledger.fail_over(mark_time_without_primary)
         bills |= ledger.complete_requests(2)
-        ledger.set_weight(3)
+        ledger.set_marker(3)
 
         ledger.restore(f"--time={target_time}")
 
-        assert (ledger.fetch_weight(), ledger.fetch_bills()) == (2, bills)
+        assert (ledger.fetch_marker(), ledger.fetch_bills()) == (2, bills)
         # A later restore would otherwise take this timeline for a failover of replaced hosts.
         assert "\tbefore " in ledger.hosts[0].run(
             "sh", "-c", f"cat {DATA_DIRECTORY}/pg_wal/*.history").stdout

@@ -38,7 +38,58 @@ def test_a_restore_raises_no_cap(ledger, restore, dump_file):
 
     assert read_tenants(ledger, "monthly_expert_calls") == {"acme": 5000, "lowered": 500}
     assert read_tenants(ledger, "state") == {"acme": "active", "lowered": "cap_reached"}
-    assert read_tenants(ledger, "weight")["acme"] == 1
+
+
+def test_a_restore_undoes_no_change_of_a_setting(ledger, restore, dump_file):
+    ledger.run_command("tenant", "update", "acme", "--monthly-expert-calls=1000")
+    ledger.run_command("tenant", "suspend", "acme")
+    ledger.run_command("backup", dump_file)
+    ledger.run_command("tenant", "update", "acme", "--monthly-expert-calls=none", "--weight=5",
+                       "--max-streams=7", "--expert-calls-per-second=9")
+    ledger.run_command("tenant", "unsuspend", "acme")
+    expected = ledger.read_report("tenant", "list")
+
+    assert restore(ledger, dump_file).read_report("tenant", "list") == expected
+
+
+def test_a_repeated_suspension_outlasts_a_lost_end_of_it(ledger, create_ledger, restore, tmp_path):
+    ledger.run_command("tenant", "suspend", "acme")
+    ledger.run_command("backup", tmp_path / "older")
+    ledger.run_command("tenant", "unsuspend", "acme")
+    ledger.run_command("backup", tmp_path / "newer")
+    survivor = load_dump(create_ledger("survivor"), tmp_path / "older")
+    survivor.run_command("tenant", "suspend", "acme")
+
+    assert read_tenants(restore(survivor, tmp_path / "newer"), "state") == {"acme": "suspended"}
+
+
+def test_settings_without_versions_keep_the_restrictions_and_the_later_quotas(
+        create_ledger, restore, tmp_path):
+    old = load_dump(create_ledger("old"), get_released_dump("0.8.0"))
+    for name, settings in [("older", "weight = 2, monthly_expert_calls = 5, is_suspended = true"),
+                           ("newer", "weight = 3, monthly_expert_calls = 9, is_suspended = false")]:
+        run_query(old, f"UPDATE tenants SET {settings} WHERE name = 'acme'; SELECT renew_lease(1)")
+        old.run_command("backup", tmp_path / name)
+
+    for first, second in [("older", "newer"), ("newer", "older")]:
+        ledger = restore(load_dump(create_ledger(first), tmp_path / first), tmp_path / second)
+
+        assert run_query(ledger, "SELECT weight, monthly_expert_calls, is_suspended FROM tenants "
+                                 "WHERE name = 'acme'") == [(3, 5, True)]
+
+
+def test_a_newer_backup_brings_back_a_deleted_tenant(ledger, create_ledger, restore, tmp_path):
+    ledger.run_command("tenant", "delete", "acme")
+    ledger.run_command("backup", tmp_path / "older")
+    for command in ("unsuspend", "add-key"):
+        ledger.run_command("tenant", command, "acme")
+    ledger.run_command("backup", tmp_path / "newer")
+    survivor = load_dump(create_ledger("survivor"), tmp_path / "older")
+
+    survivor = restore(survivor, tmp_path / "newer", "keep")
+
+    assert read_tenants(survivor, "state") == {"acme": "active"}
+    assert survivor.list_key_ids("acme") == ledger.list_key_ids("acme") != []
 
 
 def test_a_restore_keeps_the_ledgers_retention(ledger, create_ledger, restore, dump_file):
@@ -60,6 +111,18 @@ def test_a_restore_keeps_the_ledgers_retention(ledger, create_ledger, restore, d
             for copy in (ledger, new)] == [90, 60]
 
 
+def test_the_retention_that_was_set_last_stays(ledger, create_ledger, restore, tmp_path):
+    for name, flags in [("older", ["--retention=40d", "--dispute-period=90d"]),
+                        ("newer", ["--retention=90d", "--dispute-period=40d"])]:
+        expected = ledger.read_report("retention", *flags)
+        ledger.run_command("backup", tmp_path / name)
+
+    for first, second in [("older", "newer"), ("newer", "older")]:
+        copy = restore(load_dump(create_ledger(first), tmp_path / first), tmp_path / second)
+
+        assert copy.read_report("retention") == expected
+
+
 def test_every_table_has_a_union_rule(ledger, dump_file):
     ledger.run_command("backup", dump_file)
     ledger.run_command("restore", dump_file)  # It creates discarded_records.
@@ -67,7 +130,7 @@ def test_every_table_has_a_union_rule(ledger, dump_file):
     with open_cursor(ledger) as cursor:
         cursor.execute((SOURCE_DIRECTORY / "union.sql").read_text())
         cursor.execute("SELECT table_name FROM union_rules "
-                       "WHERE rule IN ('key', 'request', 'backup', 'custom')")
+                       "WHERE rule IN ('key', 'request', 'backup', 'ledger', 'custom')")
         table_names = set(cursor.fetchall())
 
     assert table_names == set(run_query(ledger, """
@@ -184,10 +247,38 @@ def test_a_deletion_in_the_backup_spares_the_content_of_later_keys(ledger, resto
     ledger = restore(ledger, dump_file)
     run_query(ledger, "SELECT purge_deleted_tenants(2000)")
     state = read_tenants(ledger, "state")["acme"]
-    ledger.run_command("tenant", "unsuspend", "acme")
 
     assert run_query(ledger, READABLE_IDS) == [("test-kept",)]
-    assert state == "suspended"
+    assert state == "active"
+
+
+@pytest.mark.parametrize("is_ledger_newer", [False, True])
+def test_the_restore_itself_purges_what_one_copy_has_purged(
+        ledger, create_ledger, restore, tmp_path, is_ledger_newer):
+    bill_request(ledger, "test-output", int(time.time()), 3)
+    run_query(ledger, "UPDATE payloads SET should_retain_output = true;"
+                      "SELECT delete_content('0', 2000)")
+    bill_request(ledger, "test-prompt", int(time.time()), 3)
+    ledger.run_command("backup", tmp_path / "older")
+    ledger.run_command("tenant", "delete", "acme")
+    run_query(ledger, "UPDATE tenant_deletions SET deleted_at = deleted_at - interval '1 min';"
+                      "SELECT purge_deleted_tenants(2000)")
+    ledger.run_command("backup", tmp_path / "newer")
+    if not is_ledger_newer:
+        ledger = load_dump(create_ledger("survivor"), tmp_path / "older")
+
+    ledger = restore(ledger, tmp_path / ("older" if is_ledger_newer else "newer"))
+
+    assert run_query(ledger, "SELECT id FROM retained_outputs UNION SELECT id FROM payloads") == []
+    assert run_query(ledger, "SELECT purge_state FROM tenant_deletions") == [("done",)]
+
+
+def test_the_age_of_a_backup_is_no_step_of_the_clock(ledger, restore, dump_file):
+    run_query(ledger, "UPDATE maintenance_clock SET observed_at = now() - interval '1 day'")
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, "UPDATE maintenance_clock SET observed_at = now()")
+
+    assert run_query(restore(ledger, dump_file), "SELECT is_clock_stable()") == [(True,)]
 
 
 def test_a_shared_payload_is_deleted_with_its_last_request(ledger, restore, dump_file):

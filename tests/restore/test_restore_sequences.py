@@ -112,8 +112,12 @@ class Scenario:
         for name in TENANTS:
             assert not self.model.revoked_ids & set(self.ledger.list_key_ids(name))
 
-    def check_bills(self, is_exact):
-        """If not `is_exact`, records were deleted on branches that have diverged."""
+    def check_bills(self, is_provable):
+        """Unless `is_provable`, a restore may name periods, and a bound for what they lack."""
+        missing_calls = dict(run_query(self.ledger, """
+            SELECT name, sum(max_missing_calls) FROM unproven_periods
+              JOIN tenants ON tenants.id = tenant_id GROUP BY name"""))
+        assert not (is_provable and missing_calls)
         records = self.fetch_records()
         counts = self.model.token_counts
         billed_counts = dict(run_query(self.ledger, """
@@ -130,8 +134,11 @@ class Scenario:
                      and (count := billed_counts[request_id] if records.get(request_id, (0, 0))[1]
                           else delivered_count)]
             expected = tuple(map(sum, zip([0] * 5, *bills)))
-            assert (usage == expected if is_exact
-                    else all(actual <= bound for actual, bound in zip(usage, expected)))
+            if name in missing_calls:
+                assert all(actual <= bound for actual, bound in zip(usage, expected))
+                assert expected[-1] - usage[-1] <= missing_calls[name]
+            else:
+                assert usage == expected
 
     def fetch_records(self):
         """Returns each request's token count, and whether it is running."""
@@ -157,7 +164,7 @@ def test_restores_bill_each_request_once(
         create_ledger, tmp_path, has_losses, detail_seconds, retention_seconds):
     generator = random.Random(f"{SEED} {has_losses} {detail_seconds} {retention_seconds}")
     scenario = Scenario(create_ledger, tmp_path, generator)
-    is_exact = not has_losses or retention_seconds == 86400
+    is_provable = not has_losses or retention_seconds == 86400
 
     for _ in range(ROUND_COUNT):
         for _ in range(generator.randint(1, 2)):
@@ -172,8 +179,8 @@ def test_restores_bill_each_request_once(
             if generator.random() < 0.7:
                 scenario.run_maintenance(detail_seconds, retention_seconds)
         scenario.run_requests()
-        scenario.check_bills(is_exact)
+        scenario.check_bills(is_provable)
 
         scenario.check_restore()
 
-        scenario.check_bills(is_exact)
+        scenario.check_bills(is_provable)

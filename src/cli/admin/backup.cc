@@ -131,6 +131,7 @@ absl::StatusOr<boost::json::array> RestoreLedger(
   RETURN_IF_ERROR(WriteDumpAsSql(dump_file, null_device.descriptor()));
 
   // The restore terminates the sessions whose name starts with "moeserve".
+  connection.set_deadline(Clock::now() + kConfirmationTimeout);
   RETURN_IF_ERROR(connection.ExecuteScript("SET application_name = 'restore'"));
   RETURN_IF_ERROR(PipeDumpToPsql(connection.GetSettings(), GetRestorePrologue(),
                                  dump_file,

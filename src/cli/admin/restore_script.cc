@@ -54,6 +54,8 @@ constexpr const char* kVersionCheck = R"(
 constexpr const char* kUnionFunctions =
 #include "cli/admin/union.inc"
 #include "cli/admin/union_bills.inc"
+#include "cli/admin/union_check.inc"
+#include "cli/admin/union_requests.inc"
 #include "cli/admin/union_tenants.inc"
     ;
 

@@ -66,10 +66,11 @@ absl::StatusOr<RetentionPolicy> WriteRetentionPolicy(
   }
   constexpr const char* kStatement = R"(
     INSERT INTO retention_settings
-      SELECT name, microseconds * interval '1 us', '-infinity'
+      SELECT name, microseconds * interval '1 us', '-infinity', now()
       FROM unnest($1, $2) AS changes (name, microseconds)
     ON CONFLICT (name) DO UPDATE
-      SET duration = excluded.duration, adoption_end = excluded.adoption_end)";
+      SET duration = excluded.duration, adoption_end = excluded.adoption_end,
+          set_at = greatest(now(), retention_settings.set_at + interval '1 us'))";
   postgres::Parameters parameters;
   parameters
       .AddArray(changes,
@@ -110,6 +111,25 @@ absl::Status CheckRetentionFlags(postgres::Connection& connection,
         name, ToSeconds(*(flags.*field)), ToSeconds(*(stored.*field)));
   }
   return absl::OkStatus();
+}
+
+absl::Status ConfirmClock(postgres::Connection& connection) {
+  return connection.Execute("SELECT confirm_clock()").status();
+}
+
+absl::StatusOr<std::string> DescribeUnconfirmedClock(
+    postgres::Connection& connection) {
+  ASSIGN_OR_RETURN(
+      const postgres::Result result,
+      connection.Execute(
+          "SELECT extract(epoch FROM get_unconfirmed_time())::bigint"));
+  const int64_t seconds = result.GetRow(0).ReadInteger();
+  if (seconds == 0) return std::string();
+  return fmt::format(
+      "periods become final {}s late, because the ledger was down or its clock "
+      "was set; if the clock is right, run `moeserve retention "
+      "--confirm-clock`",
+      seconds);
 }
 
 absl::Status ValidateRetention(Duration retention, Duration resume_window) {

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <string>
 
 #include "absl/status/statusor.h"
 #include "storage/ledger/retention_policy.h"
@@ -43,6 +44,13 @@ absl::StatusOr<RetentionPolicy> ResolveRetentionFlags(
 // Logs a warning for each of `flags` that differs from the ledger's value.
 absl::Status CheckRetentionFlags(postgres::Connection& connection,
                                  const RetentionPolicy& flags);
+
+// Counts the steps of the ledger's clock, and its downtimes, as elapsed time.
+absl::Status ConfirmClock(postgres::Connection& connection);
+
+// Returns a warning if unconfirmed steps delay the final periods, or else "".
+absl::StatusOr<std::string> DescribeUnconfirmedClock(
+    postgres::Connection& connection);
 
 absl::Status ValidateRetention(Duration retention, Duration resume_window);
 

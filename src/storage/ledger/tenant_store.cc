@@ -248,7 +248,9 @@ absl::StatusOr<Tenant> UpdateTenant(Connection& connection,
       expert_calls_per_second = coalesce($3, expert_calls_per_second),
       weight = coalesce($4, weight),
       is_suspended = coalesce($5, is_suspended),
-      monthly_expert_calls = coalesce($6, monthly_expert_calls)
+      monthly_expert_calls = coalesce($6, monthly_expert_calls),
+      setting_versions =
+        advance_setting_versions(setting_versions, $2, $3, $4, $5, $6)
     WHERE name = $1 RETURNING {})",
                                             kTenantColumns);
   ASSIGN_OR_RETURN(const Result result,

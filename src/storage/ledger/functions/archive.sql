@@ -157,6 +157,9 @@ BEGIN
   DELETE FROM unsettled_accepts WHERE id = ANY (ARRAY(
     SELECT id FROM unsettled_accepts WHERE ended_time < retention_start
     ORDER BY ended_time LIMIT row_limit FOR UPDATE SKIP LOCKED));
+  DELETE FROM undone_accepts WHERE ctid = ANY (ARRAY(
+    SELECT ctid FROM undone_accepts WHERE created_time < retention_start
+    ORDER BY created_time LIMIT row_limit));
   DELETE FROM requests WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM requests WHERE created_time < retention_start
       AND (SELECT true FROM streams WHERE streams.id = requests.id) IS NULL

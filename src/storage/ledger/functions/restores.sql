@@ -20,8 +20,11 @@ BEGIN
     INSERT INTO retained_bills
       VALUES (NEW.id, NEW.tenant_id, NEW.created_time, NEW.prompt_calls,
               NEW.prompt_tokens, NEW.cached_tokens, NEW.calls_per_token,
-              NEW.billed_tokens)
-    ON CONFLICT (id) DO UPDATE SET billed_tokens = excluded.billed_tokens;
+              NEW.billed_tokens, OLD.billed_tokens IS NULL AND EXISTS (
+                SELECT FROM restores WHERE marks_unbilled AND end_time > NEW.created_time),
+              OLD.billed_tokens)
+    ON CONFLICT (id) DO UPDATE
+      SET billed_tokens = greatest(retained_bills.billed_tokens, excluded.billed_tokens);
   END IF;
   RETURN NULL;
 END $$;

@@ -13,7 +13,8 @@ BEGIN
       WHERE streams.id = requests.id LIMIT 1) AS stream
     WHERE id = ANY (retained_ids) AND tokens <> ''
       AND NOT is_content_deleted(requests)
-  ON CONFLICT (id) DO UPDATE SET tokens = excluded.tokens;
+  ON CONFLICT (id) DO UPDATE SET tokens = excluded.tokens
+    WHERE length(excluded.tokens) > length(retained_outputs.tokens);
 END $$;
 
 -- Deletes the outputs past `retention` and returns their number.

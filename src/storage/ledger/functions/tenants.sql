@@ -44,9 +44,26 @@ BEGIN
   RETURN NULL;
 END $$;
 
+-- Gives a new version to each setting whose argument is not NULL, even if its value
+-- stays the same. A restore keeps the value with the higher version.
+CREATE OR REPLACE FUNCTION advance_setting_versions(
+  versions jsonb, stream_limit bigint, rate bigint, weight float8, suspension boolean,
+  cap bigint)
+RETURNS jsonb LANGUAGE sql RETURN versions || (
+  SELECT coalesce(jsonb_object_agg(name, greatest(
+    (versions -> name)::bigint + 1, (extract(epoch FROM clock_timestamp()) * 1e6)::bigint)), '{}')
+  FROM (VALUES ('max_streams', stream_limit IS NOT NULL),
+               ('expert_calls_per_second', rate IS NOT NULL),
+               ('weight', weight IS NOT NULL), ('is_suspended', suspension IS NOT NULL),
+               ('monthly_expert_calls', cap IS NOT NULL)) AS settings (name, is_set)
+  WHERE is_set);
+
 -- A new cap applies at once, without waiting for update_caps().
 CREATE OR REPLACE FUNCTION record_tenant_change()
 RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+  -- The quotas of a new tenant may be defaults, so they lose to those of a backup.
+  initial_version bigint := -extract(epoch FROM clock_timestamp()) * 1e6;
 BEGIN
   IF NEW.monthly_expert_calls < 0 THEN
     NEW.is_cap_reached := false;
@@ -56,6 +73,21 @@ BEGIN
       FROM get_usage(NEW.id, get_month_start(), 1::bigint << 62));
   END IF;
   IF NOT NEW.is_suspended THEN NEW.deleted_at := NULL; END IF;
+  IF TG_OP = 'UPDATE' THEN
+    NEW.setting_versions := advance_setting_versions(
+      NEW.setting_versions, nullif(NEW.max_streams, OLD.max_streams),
+      nullif(NEW.expert_calls_per_second, OLD.expert_calls_per_second),
+      nullif(NEW.weight, OLD.weight),
+      CASE WHEN NEW.deleted_at IS DISTINCT FROM OLD.deleted_at THEN true
+           ELSE nullif(NEW.is_suspended, OLD.is_suspended) END,
+      nullif(NEW.monthly_expert_calls, OLD.monthly_expert_calls));
+  ELSIF NEW.setting_versions IS NULL THEN
+    NEW.setting_versions := advance_setting_versions(
+      jsonb_build_object('max_streams', initial_version, 'weight', initial_version,
+                         'expert_calls_per_second', initial_version),
+      NULL, NULL, NULL, nullif(NEW.is_suspended, false),
+      nullif(NEW.monthly_expert_calls, -1));
+  END IF;
   PERFORM log_tenant_change(NEW.id);
   RETURN NEW;
 END $$;
@@ -106,7 +138,9 @@ BEGIN
     expert_calls_per_second = coalesce(new_rate, expert_calls_per_second),
     weight = coalesce(new_weight, weight),
     is_suspended = coalesce(new_suspension, is_suspended),
-    monthly_expert_calls = coalesce(new_cap, monthly_expert_calls)
+    monthly_expert_calls = coalesce(new_cap, monthly_expert_calls),
+    setting_versions = advance_setting_versions(
+      setting_versions, new_streams, new_rate, new_weight, new_suspension, new_cap)
   FROM unnest(names, stream_limits, rates, weights, suspensions, caps, key_hashes)
     AS items (new_name, new_streams, new_rate, new_weight, new_suspension, new_cap,
               key_hash)

@@ -34,6 +34,9 @@ BEGIN
     DELETE FROM unsettled_accepts WHERE id = item.id AND claim_id = item.claim_id;
     CONTINUE WHEN NOT FOUND AND stream.id IS NULL;
     PERFORM lock_request(item.id);
+    INSERT INTO undone_accepts
+      SELECT id, item.claim_id, created_time FROM requests WHERE id = item.id
+    ON CONFLICT DO NOTHING;
     -- The request is already counted if its lease has expired.
     WITH deleted AS (
       DELETE FROM requests WHERE id = item.id
