@@ -17,6 +17,13 @@ namespace {
 // stream slot, and at least this many.
 constexpr int64_t kMinSupersededSlotCount = 16;
 
+// Without output, the last token of a prompt has no pass.
+std::vector<TokenId> GetPaidPrompt(const GenerationRequest& request) {
+  if (!request.needs_model()) return {};
+  return {request.prompt.begin(),
+          request.prompt.end() - (request.is_prompt_only ? 1 : 0)};
+}
+
 }  // namespace
 
 RequestRunner::RequestRunner(RequestContext& context, const Tenant& tenant)
@@ -216,6 +223,9 @@ std::span<const TokenId> RequestRunner::GetTokens(int token_count) const {
 void RequestRunner::HandleSourceChange() {
   if (source_.failure().ok()) {
     Dispatch(MakeOutputEvent());
+  } else if (source_.has_ledger_failed()) {
+    Dispatch(
+        ownership::GenerationFailed{ConvertLedgerError(source_.failure())});
   } else {
     Dispatch(ownership::GenerationFailed{MakeUnavailableError(
         source_.cached_token_count() ? "generation_failed" : "overloaded",
@@ -371,7 +381,11 @@ void RequestRunner::Execute(ownership::AcceptRequest /*action*/) {
        .payload = SerializePayload(request),
        .key_id = key_id_,
        .should_retain_output = request.should_retain_output,
-       .max_tokens = request.generation.GetMaxPositionCount()},
+       .max_tokens = request.generation.GetMaxPositionCount(),
+       .paid_prompt = GetPaidPrompt(request.generation),
+       .choice_count = request.generation.is_prompt_only
+                           ? 0
+                           : request.generation.choice_count},
       MakeClaimCallback());
 }
 

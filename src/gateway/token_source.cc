@@ -75,6 +75,7 @@ void TokenSource::LoadRecordedTokens(std::span<const TokenId> recorded_tokens,
                                      int start_position) {
   Pause();
   failure_ = absl::OkStatus();
+  has_ledger_failed_ = false;
   if (quota_) quota_->SetUnusedCalls(0);
   cached_token_count_ = cached_token_count;
   start_position_ = start_position;
@@ -147,6 +148,7 @@ void TokenSource::StartGeneration(wire::StartReason reason) {
 }
 
 void TokenSource::Release() {
+  cached_token_lookup_.reset();
   quota_.reset();
   KeepUncommittedTokens();
   SetGenerating(false);
@@ -180,9 +182,21 @@ SampledToken TokenSource::GetToken(int position) const {
 }
 
 void TokenSource::HandleAdmission(int cached_token_count) {
-  cached_token_count_ = cached_token_count;
+  // The quota counts the work that runs, whatever the bill.
   quota_->UseCalls(CountPrefillCalls(cached_token_count));
   if (cached_token_count > 0) quota_->SetUnusedCalls(EstimateDecodeCalls());
+  if (!CachedTokenLookup::IsNeeded(content_.generation, cached_token_count))
+    return HandleCachedTokenCount(cached_token_count);
+  cached_token_lookup_.emplace(
+      context_, tenant_id_, content_.generation.prompt, cached_token_count,
+      std::bind_front(&TokenSource::HandleCachedTokenCount, this));
+}
+
+void TokenSource::HandleCachedTokenCount(absl::StatusOr<int> token_count) {
+  cached_token_lookup_.reset();
+  has_ledger_failed_ = !token_count.ok();
+  if (has_ledger_failed_) return HandleGenerationFailure(token_count.status());
+  cached_token_count_ = *token_count;
   on_change_();
 }
 
@@ -216,11 +230,12 @@ void TokenSource::HandleTokens(std::span<SampledToken> tokens, bool is_last) {
   }
   is_complete_ = is_last;
   if (is_last) SetGenerating(false);
-  on_change_();
+  if (!cached_token_lookup_) on_change_();
 }
 
 void TokenSource::HandleGenerationFailure(const absl::Status& error) {
   failure_ = error;
+  cached_token_lookup_.reset();
   Pause();
   on_change_();
 }

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "gateway/cached_token_lookup.h"
 #include "gateway/choice_generator.h"
 #include "gateway/quota/quota_reservation.h"
 #include "gateway/request_content.h"
@@ -18,8 +19,9 @@ namespace moeserve {
 // from construction until Release().
 class TokenSource : private ChoiceGenerator::Observer {
  public:
-  // `on_change` runs after the admission, a token or a failure, never inside a
-  // method. `context` and `content` must outlive the source.
+  // `on_change` runs once the cached tokens are known, and then after a token,
+  // or after a failure, never inside a method. `context` and `content` must
+  // outlive the source.
   TokenSource(RequestContext& context, const Tenant& tenant,
               const RequestContent& content, std::function<void()> on_change);
   ~TokenSource() override { SetGenerating(false); }
@@ -84,9 +86,11 @@ class TokenSource : private ChoiceGenerator::Observer {
   bool has_stream_slot() const { return quota_.has_value(); }
   int slot_count() const { return quota_ ? quota_->slot_count() : 0; }
   bool is_complete() const { return is_complete_; }
-  // Has a value after the admission or LoadRecordedTokens().
+  // As billed. Has a value after the lookup that follows the admission, or
+  // after LoadRecordedTokens().
   std::optional<int> cached_token_count() const { return cached_token_count_; }
   const absl::Status& failure() const { return failure_; }
+  bool has_ledger_failed() const { return has_ledger_failed_; }
 
  private:
   void StartGeneration(wire::StartReason reason);
@@ -95,6 +99,7 @@ class TokenSource : private ChoiceGenerator::Observer {
   int64_t EstimateDecodeCalls() const;
   void KeepUncommittedTokens();
   void UpdateLatencyLimits();
+  void HandleCachedTokenCount(absl::StatusOr<int> token_count);
 
   void HandleAdmission(int cached_token_count) override;
   void HandleReplayAdmission(int cached_token_count) override;
@@ -121,7 +126,9 @@ class TokenSource : private ChoiceGenerator::Observer {
   bool is_complete_ = false;
   bool is_generating_ = false;  // Counted in the metrics.
   std::optional<int> cached_token_count_;
+  std::optional<CachedTokenLookup> cached_token_lookup_;
   absl::Status failure_;
+  bool has_ledger_failed_ = false;  // It has caused `failure_`.
   // The arrival of the last token or, before that, of a new request.
   std::optional<TimePoint> last_event_time_;
   RequestLatency latency_;

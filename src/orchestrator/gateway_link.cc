@@ -90,8 +90,6 @@ void GatewayLink::CloseSession(const wire::CloseSession& close) {
   auto entry = sessions_.extract(close.session_id());
   if (!entry) return;
   std::unique_ptr<Session>& session = entry.mapped();
-  if (!close.is_moving() && session->has_sequence())
-    dependencies_.scheduler.RecordAbandonment(session->sequence());
   if (!close.is_moving() && !close.should_keep_tokens()) return;
   const std::string request_id = session->request_id();
   if (close.should_keep_tokens()) session->ReleaseSequence();

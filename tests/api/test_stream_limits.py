@@ -180,7 +180,13 @@ def test_pages_of_unread_output_are_not_reused_before_their_bill(start_cluster):
         usage = client.complete({"prompt": body["prompt"] + reference["token_ids"],
                                  "max_tokens": 1}).parse_json()["usage"]
 
-    assert usage["prompt_tokens_details"]["cached_tokens"] <= len(body["prompt"])
+    # The few events that fit the client's receive buffer are delivered, and so are billed.
+    record = client.get_json("/v1/requests")["data"][-1]
+    billed_count = wait_for_record(client, record["id"], "failed")["usage"]["completion_tokens"]
+    assert usage["prompt_tokens_details"]["cached_tokens"] < 200 + billed_count < 200 + 56
+    report = wait_until(lambda: (report := get_orchestrator_report(cluster))[
+        "generated_tokens_total"] > body["max_tokens"] and report, "the second request's report")
+    assert report["cached_tokens_total"] <= len(body["prompt"])
 
 
 def test_next_turn_is_exact_after_pages_of_unread_output_were_evicted(start_cluster, unread_body):

@@ -295,6 +295,22 @@ def test_cached_prefix_needs_an_earlier_request_of_the_tenant_that_paid_for_it(
     assert ("foreign_prefix" in find_violated_rules(history)) != is_excused
 
 
+@pytest.mark.parametrize("deficit, tenant_offset, is_excused", [
+    (0, 0, True), (1, 0, False), (1, 1, True)])
+def test_next_turn_must_not_pay_for_its_history(history, deficit, tenant_offset, is_excused):
+    history.record["body"]["prompt"] = [7] * 100
+    history_length = 100 + history.row["usage"]["completion_tokens"]
+    row = copy.deepcopy(history.row) | {"seed": -1}
+    row["usage"]["prompt_tokens_details"]["cached_tokens"] = history_length - 1 - deficit
+    tenant = (history.record["tenant"] + tenant_offset) % len(history.run["tenants"])
+    history.run["tenants"][tenant]["rows"].append(row)
+    history.requests.append((history.record | {
+        "index": -1, "tenant": tenant, "body": {"prompt": [7] * (history_length + 5)},
+        "previous_turn": {"index": history.record["index"], "time": history.log["end_time"] + 1}},
+        history.requests[0][1]))
+    assert ("repaid_history" in find_violated_rules(history)) != is_excused
+
+
 def test_catches_usage_that_omits_a_finished_stream(history):
     assert history.run["usage_samples"]
     history.run["usage_samples"].append((history.record["tenant"], history.run["end_time"], 0))

@@ -21,7 +21,7 @@ from faults.constraints import (check_json_outputs, check_tool_calls, flatten_re
 from faults.delivery_bounds import get_delivery_bounds
 from faults.history import FaultLog, Request, read_requests
 from faults.partial_body import read_token_bytes
-from faults.prefix_checks import PrefixCacheCheck
+from faults.prefix_checks import NextTurnCheck, PrefixCacheCheck
 from faults.time_bounds import TimeBounds
 from harness.program import run_reference
 
@@ -39,6 +39,7 @@ class Checker:
         self._bounds = (TimeBounds(self._fault_log, run["overloaded_seconds"], run["is_replicated"])
                         if has_time_bounds else None)
         self._prefix_check = PrefixCacheCheck()
+        self._next_turn_check = NextTurnCheck(self._fault_log)
         self._usage_delay_check = ledger_checks.UsageDelayCheck()
         self._stream_quota_check = quota_checks.StreamQuotaCheck(self._fault_log)
         self._rows = collections.defaultdict(list)
@@ -57,6 +58,7 @@ class Checker:
         request = Request(record, reference,
                           self._rows.pop((record["tenant"], record["index"]), []))
         self._prefix_check.add_request(request)
+        self._next_turn_check.add_request(request)
         self._usage_delay_check.add_request(request)
         self._stream_quota_check.add_request(request)
         self._count_request(request)
@@ -119,6 +121,7 @@ class Checker:
         self._add_violations(self._usage_delay_check.check(run["usage_samples"]))
         self._add_violations(node_checks.check_nodes(run))
         self._add_violations(self._prefix_check.check())
+        self._add_violations(self._next_turn_check.check())
         if arrays := run.get("arrays"):
             self.counts["prompts of arrays"] = len(arrays["rows"])
             self._last_response_time = max([self._last_response_time, *(

@@ -3,6 +3,7 @@
 import collections
 import json
 import random
+import time
 from typing import Any
 
 from faults.workload import CONTEXT_LENGTH
@@ -45,5 +46,6 @@ class Conversations:
             if self._requests[tenant]:
                 previous = generator.choice(self._requests[tenant])
                 prompt = previous["body"]["prompt"] + get_received_tokens(previous) + body["prompt"]
+                request["previous_turn"] = {"index": previous["index"], "time": time.time()}
                 body["prompt"] = prompt[:CONTEXT_LENGTH - body["max_tokens"]]
         self._requests[request["tenant"]].append(request)

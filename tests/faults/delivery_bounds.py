@@ -58,21 +58,28 @@ def list_deliveries(response, reference):
     return [(token.position + 1, token.time) for token in response.tokens]
 
 
+def iterate_proven_deliveries(response, reference, fault_log):
+    """Yields the deliveries whose acknowledgement must have survived, the last one first."""
+    if not fault_log.is_known:
+        return
+    faults = [fault for fault in fault_log.faults
+              if f"gateway-{response.gateway}" in fault["nodes"]]
+    for count, time in reversed(list_deliveries(response, reference)):
+        if not may_hide_acknowledgement(response, time) and not any(
+                may_lose_acknowledgement(response, time, fault)
+                or may_destroy_acknowledgement(response, time, fault, fault_log)
+                for fault in faults):
+            yield count, time
+
+
 def count_proven_tokens(response, reference, fault_log):
     """Returns the number of leading tokens for which evidence of delivery must have survived."""
     resumed_count = response.starting_after + 1
     if response.is_done:
         return max(resumed_count, response.received_count)
-    if not fault_log.is_known:
-        return resumed_count
-    faults = [fault for fault in fault_log.faults
-              if f"gateway-{response.gateway}" in fault["nodes"]]
     # Acknowledgements are cumulative.
-    return next((count for count, time in reversed(list_deliveries(response, reference))
-                 if not may_hide_acknowledgement(response, time) and not any(
-                     may_lose_acknowledgement(response, time, fault)
-                     or may_destroy_acknowledgement(response, time, fault, fault_log)
-                     for fault in faults)), resumed_count)
+    return next((count for count, _ in iterate_proven_deliveries(response, reference, fault_log)),
+                resumed_count)
 
 
 def get_delivery_bounds(request, request_id, fault_log):

@@ -146,11 +146,16 @@ def sum_counter(status, role, name):
 
 
 def check_executed_calls(run):
-    """Without faults, hedges or interruptions, hosts execute exactly the billed calls."""
+    """Without faults, hedges or interruptions, hosts execute exactly the billed calls, and those
+    of the paid positions that an orchestrator had to compute again."""
     def get_increase(role, name):
         return (sum_counter(run["status_after"], role, name)
                 - sum_counter(run["status_before"], role, name))
     billed_calls = sum(tenant["usage"]["expert_calls"] for tenant in run["tenants"])
     executed_calls = get_increase("expert_host", "expert_calls_total")
-    if billed_calls != executed_calls:
-        yield "billed_differs_from_executed", f"billed {billed_calls}; executed {executed_calls}"
+    replayed_count = (sum(tenant["usage"]["cached_tokens"] for tenant in run["tenants"])
+                      - get_increase("orchestrator", "cached_tokens_total"))
+    replayed_calls = count_expert_calls(replayed_count + 1, 0, 1) - count_expert_calls(1, 0, 1)
+    if replayed_count < 0 or billed_calls + replayed_calls != executed_calls:
+        yield "billed_differs_from_executed", (
+            f"billed {billed_calls}; replayed {replayed_calls}; executed {executed_calls}")

@@ -3,6 +3,7 @@
 import itertools
 import operator
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -22,6 +23,12 @@ def get_cached_count(stream):
     return stream.usage["prompt_tokens_details"]["cached_tokens"]
 
 
+def wait_for_cache_hits(cluster, token_count):
+    """A bill does not show whether the history was computed again."""
+    wait_until(lambda: cluster.sum_counter("orchestrator", "cached_tokens_total") >= token_count,
+               f"{token_count} tokens from the prefix cache")
+
+
 def send_next_turn(cluster, client, reply):
     """Checks the tokens and the bill of the turn after BODY, and returns its cached tokens."""
     body = BODY | {"prompt": BODY["prompt"] + reply + MESSAGE, "max_tokens": 8}
@@ -38,6 +45,7 @@ def test_next_turn_reuses_the_prompt_and_the_reply_up_to_a_difference(cluster):
     assert send_next_turn(cluster, cluster.create_tenant(), reply) == 0
     assert send_next_turn(cluster, client, reply) == 128 + 255
     assert send_next_turn(cluster, client, reply[:100] + [reply[100] ^ 1] + reply[101:]) == 228
+    wait_for_cache_hits(cluster, 128 + 255 + 228)
 
 
 def test_next_turn_finds_its_orchestrator_through_any_gateway(start_cluster):
@@ -50,10 +58,11 @@ def test_next_turn_finds_its_orchestrator_through_any_gateway(start_cluster):
             stream = client.open_stream(BODY | {"prompt": prompt, "max_tokens": 20}).read_to_end()
             assert get_cached_count(stream) == (len(prompt) - len(MESSAGE) - 1 if turn else 0)
             prompt += stream.token_ids + MESSAGE
+    wait_for_cache_hits(cluster, len(prompts) * (148 + 184))
 
 
 def cache_two_histories(start_cluster):
-    """Returns a client, and two histories that differ only in their partial last page."""
+    """Returns a cluster, a client, and two histories that differ only in their last page."""
     cluster = start_cluster(orchestrators=2, orchestrator_flag=NO_ADMISSION_LIMITS)
     client = cluster.make_client()
     histories = []
@@ -69,24 +78,26 @@ def cache_two_histories(start_cluster):
             wait_until(lambda: count_active_orchestrators() == 1, "an unreachable orchestrator")
             wait_for_status(client, {"prompt": histories[-1], "max_tokens": 1}, 200)
     wait_until_all_orchestrators_serve(cluster, client)
-    return client, histories
+    return cluster, client, histories
 
 
 def test_next_turn_finds_its_partial_page_behind_a_shared_prompt(start_cluster):
-    client, histories = cache_two_histories(start_cluster)
+    cluster, client, histories = cache_two_histories(start_cluster)
 
     for history in histories:
         stream = client.open_stream({"prompt": history + MESSAGE, "max_tokens": 1}).read_to_end()
         assert get_cached_count(stream) == len(history)
+    wait_for_cache_hits(cluster, sum(map(len, histories)))
 
 
 def test_next_turn_finds_a_partial_page_from_which_it_differs(start_cluster):
-    client, histories = cache_two_histories(start_cluster)
+    cluster, client, histories = cache_two_histories(start_cluster)
 
     for history in histories:
         body = {"prompt": history[:-1] + MESSAGE, "max_tokens": 1}
         cached_count = get_cached_count(client.open_stream(body).read_to_end())
         assert cached_count == len(history) - 1
+    wait_for_cache_hits(cluster, sum(len(history) - 1 for history in histories))
 
 
 def wait_until_all_orchestrators_serve(cluster, client):
@@ -117,6 +128,7 @@ def test_next_turn_is_cached_after_its_orchestrator_has_drained(start_cluster):
     wait_until(lambda: not psutil.pid_exists(pid), "the end of the drain")
 
     assert send_next_turn(cluster, client, reply) == 128 + 19
+    wait_for_cache_hits(cluster, 128 + 19)
 
 
 def read_counter(cluster, process, name):
@@ -143,6 +155,7 @@ def test_drain_moves_a_stream_and_its_history_without_a_replay(start_cluster):
     wait_until(lambda: read_counter(cluster, target, "generated_tokens"), "the target's report")
     assert read_counter(cluster, target, "prefilled_tokens") == 1
     assert send_next_turn(cluster, client, stream.token_ids) == 128 + 149
+    wait_for_cache_hits(cluster, 128 + 149)
 
 
 @pytest.mark.parametrize("role", ["orchestrator", "gateway"])
@@ -161,6 +174,7 @@ def test_reply_is_cached_after_a_failover_or_a_resume(start_cluster, role):
     assert_stream_matches(stream.read_to_end(), *cluster.run_reference([body]))
     assert get_cached_count(stream) == 0
     assert send_next_turn(cluster, client, stream.token_ids) == 128 + 79
+    wait_for_cache_hits(cluster, 128 + 79)
 
 
 def test_cancelled_reply_is_cached_only_as_far_as_it_was_billed(start_cluster):
@@ -194,6 +208,29 @@ def test_reply_is_not_cached_before_its_bill_is_committed(start_cluster):
     stream.close()
     client = cluster.make_client(gateway=1)
     wait_for_health(client)
-    cached_count = send_next_turn(cluster, client, stream.token_ids)
+    body = {"prompt": BODY["prompt"] + stream.token_ids + MESSAGE, "max_tokens": 1}
+    next_usage = wait_for_status(client, body, 200).parse_json()["usage"]
     usage = wait_for_record(client, stream.request_id, "failed")["usage"]
-    assert 128 <= cached_count < 128 + usage["completion_tokens"]
+    assert (next_usage["prompt_tokens_details"]["cached_tokens"]
+            == 128 + usage["completion_tokens"] - 1)
+
+
+def test_immediate_next_turns_are_cached_under_load_through_other_gateways(start_cluster):
+    """The orchestrators cannot report each stream's pages to all gateways at once."""
+    gateway_count = 6
+    cluster = start_cluster(gateways=gateway_count, orchestrators=3,
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+
+    def run_conversation(index):
+        """Returns the positions of its history that each next turn has paid for again."""
+        prompt = BODY["prompt"] + [1000 + index] * 8
+        repaid_counts = []
+        for turn in range(3):
+            client = cluster.make_client(gateway=(index + turn) % gateway_count)
+            stream = client.open_stream(BODY | {"prompt": prompt, "max_tokens": 24}).read_to_end()
+            repaid_counts.append(len(prompt) - len(MESSAGE) - 1 - get_cached_count(stream))
+            prompt += stream.token_ids + MESSAGE
+        return repaid_counts[1:]
+
+    with ThreadPoolExecutor(12) as executor:
+        assert list(executor.map(run_conversation, range(96))) == [[0, 0]] * 96

@@ -88,8 +88,7 @@ void SimulatedGateway::Client::Start(std::list<Client>::iterator entry,
                                        .tenant_id = record_.request.tenant + 1,
                                        .tenant_weight = tenant_weight,
                                        .request = &request_,
-                                       .group = group,
-                                       .publication_time = publication_time_},
+                                       .group = group},
                       static_cast<Generation::Observer&>(*this));
 }
 

@@ -20,7 +20,6 @@ struct AdmissionRecord {
 struct SimulatedPrompt {
   bench::RequestRecord* record;
   AdmissionRecord* admission;
-  wire::PublicationTime publication_time{};  // By default, no page is pending.
 };
 
 // The routing part of a gateway, with the clients. It has no HTTP server, quota
@@ -48,8 +47,7 @@ class SimulatedGateway {
     Client(SimulatedGateway& gateway, const SimulatedPrompt& prompt)
         : gateway_(gateway),
           record_(*prompt.record),
-          admission_(*prompt.admission),
-          publication_time_(prompt.publication_time) {}
+          admission_(*prompt.admission) {}
 
     // `entry` is this client in the gateway's list.
     void Start(std::list<Client>::iterator entry, double tenant_weight,
@@ -66,7 +64,6 @@ class SimulatedGateway {
     SimulatedGateway& gateway_;
     bench::RequestRecord& record_;
     AdmissionRecord& admission_;
-    const wire::PublicationTime publication_time_;
     int failover_count_ = 0;  // Since the last token.
     std::list<Client>::iterator entry_;
     GenerationRequest request_;

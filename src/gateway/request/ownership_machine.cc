@@ -153,6 +153,7 @@ void OwnershipMachine::Handle(OutputChanged event) {
 
 void OwnershipMachine::Handle(const GenerationFailed& event) {
   if (error_ || !IsIn<AwaitingAdmission>() ||
+      event.error.code == MakeLedgerUnavailableError().code ||
       !std::exchange(has_skipped_lookup_, false)) {
     return Fail(event.error);
   }

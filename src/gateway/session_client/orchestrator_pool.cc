@@ -61,7 +61,7 @@ bool OrchestratorPool::IsForeign(const OrchestratorLink& link) const {
          foreign_addresses_.contains(link.address());
 }
 
-// Any other orchestrator would bill the tenant again for those tokens.
+// Any other orchestrator would compute those tokens again.
 bool OrchestratorPool::HasLongestPrefix(const OrchestratorLink& link,
                                         const RoutingRequest& request,
                                         TimePoint now) const {

@@ -17,7 +17,7 @@ constexpr size_t kPrefixKeyTokenCount = 32;
 // has the measurements behind these constants.
 
 // The cost of not using the longest cached prefix, times the speedup that it
-// gives. The tenant pays for a miss, so this does not depend on the machine's
+// gives. A miss costs the tenant's quota, whatever the machine's
 // speed. A tenant's prefix spreads under load before a conversation moves.
 constexpr double kCacheMissSeconds = 4;
 constexpr double kMaxCacheSpeedup = 5;

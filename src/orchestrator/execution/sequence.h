@@ -111,11 +111,6 @@ struct Sequence {
   // The same, and starts the page table with that prefix.
   void AdoptPrefix(PrefixCache& cache, TimePoint now);
 
-  // Returns the positions for which the request is not billed.
-  int CountUnbilledPositions() const {
-    return std::max(cached_token_count, credited_token_count);
-  }
-
   bool IsScoringPrompt() const {
     return request.prompt_logprobs && state <= State::kPrefilling;
   }
@@ -139,7 +134,6 @@ struct Sequence {
   // Both are estimates until the admission.
   int cached_token_count = 0;
   int scheduled_count = 0;  // Positions that are cached or have had a segment.
-  int credited_token_count = 0;  // See PrefixCredits.
 
   TimePoint arrival_time;  // At the gateway.
   TimePoint deadline;      // Of the next token.

@@ -4,31 +4,6 @@
 #include <utility>
 
 namespace moeserve {
-namespace {
-
-// `match_count` tokens of `prompt` equal those of `previous`. In text, the end
-// of a prompt can merge with its answer, whose further tokens then follow.
-bool IsNextTurn(std::span<const TokenId> prompt, size_t match_count,
-                const Sequence& previous) {
-  constexpr size_t kMaxMergedTokenCount = 4;
-  const size_t previous_size = previous.request.generation.prompt.size();
-  if (match_count >= previous_size) return true;
-  if (match_count + kMaxMergedTokenCount < previous_size) return false;
-  const auto take_first_tokens = [](std::span<const TokenId> tokens) {
-    constexpr size_t kComparedTokenCount = 8;
-    return tokens.first(std::min(tokens.size(), kComparedTokenCount));
-  };
-  const auto rest = take_first_tokens(prompt.subspan(match_count));
-  const auto output =
-      take_first_tokens(std::span(previous.tokens).subspan(previous_size));
-  // A single common token can be a coincidence.
-  constexpr size_t kMaxShortOutputSize = 4;
-  return std::ranges::count_if(rest, [output](TokenId token) {
-           return std::ranges::find(output, token) != output.end();
-         }) >= (output.size() > kMaxShortOutputSize ? 2 : 1);
-}
-
-}  // namespace
 
 void PendingPrefixes::Add(const std::shared_ptr<Sequence>& sequence,
                           size_t position_count) {
@@ -77,7 +52,8 @@ bool PendingPrefixes::ShouldWait(TenantId tenant,
                                  std::span<const TokenId> prompt,
                                  int cached_count, Duration wait_time) const {
   // A shorter prompt cannot contain a history that is cached.
-  if (prompt.size() < kKvPagePositionCount) return false;
+  if (prompt.size() < kKvPagePositionCount || wait_time >= kWaitTimeout)
+    return false;
   for (auto item = entries_.lower_bound({tenant, nullptr});
        item != entries_.end() && item->first.first == tenant; ++item) {
     const Entry& entry = item->second;
@@ -87,19 +63,14 @@ bool PendingPrefixes::ShouldWait(TenantId tenant,
     const auto tokens = std::span(sequence->tokens).first(entry.position_count);
     size_t match_count =
         std::ranges::mismatch(prompt, tokens).in1 - prompt.begin();
-    const Duration timeout = IsNextTurn(prompt, match_count, *sequence)
-                                 ? kWaitTimeout
-                                 : kSharedPrefixWaitTimeout;
     // A repeat of a stream's prompt does not wait for its next checkpoint.
     if (!sequence->is_stopped()) {
       match_count -= match_count % kKvPagePositionCount;
     }
     match_count = std::min(
         match_count, size_t{kKvPagePositionCount} * cache_.page_capacity());
-    if (match_count <= std::max<size_t>(entry.published_count, cached_count)) {
-      continue;
-    }
-    if (wait_time < timeout) return true;
+    if (match_count > std::max<size_t>(entry.published_count, cached_count))
+      return true;
   }
   return false;
 }

@@ -15,12 +15,9 @@ namespace moeserve {
 // that. So their pages are reported as cached, and that request waits for them.
 class PendingPrefixes {
  public:
-  // Bounds the wait for a client that acknowledges nothing, or a slow ledger.
-  static constexpr Duration kWaitTimeout = std::chrono::seconds(2);
-  // For a request that is no next turn. It may come from another client,
-  // whose first token must not depend on this one.
-  static constexpr Duration kSharedPrefixWaitTimeout =
-      std::chrono::milliseconds(200);
+  // About one commit. After it, the request computes the positions again, which
+  // does not change its bill.
+  static constexpr Duration kWaitTimeout = std::chrono::milliseconds(200);
 
   explicit PendingPrefixes(PrefixCache& cache) : cache_(cache) {}
 

@@ -40,7 +40,6 @@ class PrefixCache {
     std::vector<TokenId> tokens;
     TimePoint last_use_time;
     int reused_page_count = 0;  // The leading pages that have had a hit.
-    bool is_credit = false;     // It has no pages; see PrefixCredits.
   };
 
   // Bounds the memory of traffic without reuse. See

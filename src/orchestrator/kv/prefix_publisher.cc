@@ -39,13 +39,8 @@ void PrefixPublisher::AwaitPrefix(const std::shared_ptr<Sequence>& sequence) {
 bool PrefixPublisher::TryEndWait(const std::shared_ptr<Sequence>& sequence) {
   const TimePoint now = Clock::now();
   sequence->FindPrefix(cache_, now);
-  const SequenceRequest& request = sequence->request;
-  if (request.is_new()) {
-    if (pending_.ShouldWait(*sequence, now)) return false;
-    sequence->credited_token_count =
-        credits_.Take(request.tenant, sequence->GetReusableTokens(),
-                      sequence->cached_token_count);
-  }
+  if (sequence->request.is_new() && pending_.ShouldWait(*sequence, now))
+    return false;
   on_ready_(sequence);
   return true;
 }
@@ -89,17 +84,6 @@ void PrefixPublisher::RecordToken(const std::shared_ptr<Sequence>& sequence) {
   }
 }
 
-void PrefixPublisher::RecordAbandonment(const Sequence& sequence) {
-  const SequenceRequest& request = sequence.request;
-  if (sequence.is_stopped() || !request.on_pending_prefix ||
-      request.publication_time < wire::PUBLICATION_TIME_EVERY_TOKEN ||
-      sequence.tokens.size() == request.generation.prompt.size()) {
-    return;
-  }
-  request.on_pending_prefix(
-      pending_.FindMarkerTime(sequence).value_or(Clock::now()));
-}
-
 void PrefixPublisher::Publish(Sequence& sequence, size_t output_token_count) {
   const SequenceRequest& request = sequence.request;
   const size_t prompt_length = request.generation.prompt.size();
@@ -112,22 +96,9 @@ void PrefixPublisher::Publish(Sequence& sequence, size_t output_token_count) {
   if (sequence.has_memory()) {
     cache_.Insert(request.tenant, tokens, sequence.page_table.pages(),
                   Clock::now());
-  } else if (cache_.page_capacity() > 0) {
-    credits_.Add(request.tenant, tokens, Clock::now());
   }
   pending_.RecordPublication(sequence, position_count);
   ScheduleCheck();
-}
-
-void PrefixPublisher::ReturnCredit(const Sequence& sequence) {
-  credits_.Add(sequence.request.tenant,
-               std::span(sequence.tokens).first(sequence.credited_token_count),
-               Clock::now());
-}
-
-void PrefixPublisher::RemoveExpired(TimePoint now) {
-  pending_.RemoveDestroyedSequences();
-  credits_.RemoveExpired(now);
 }
 
 }  // namespace moeserve

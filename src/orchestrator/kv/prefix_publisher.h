@@ -7,7 +7,6 @@
 
 #include "base/timer.h"
 #include "orchestrator/kv/pending_prefixes.h"
-#include "orchestrator/kv/prefix_credits.h"
 
 namespace moeserve {
 
@@ -28,10 +27,6 @@ class PrefixPublisher {
   // Call it after each token of `sequence`.
   void RecordToken(const std::shared_ptr<Sequence>& sequence);
 
-  // Reports the pages of a running stream as its last token would, because its
-  // client may continue through any gateway.
-  void RecordAbandonment(const Sequence& sequence);
-
   // As Scheduler::PublishPrefix().
   void Publish(Sequence& sequence, size_t output_token_count);
 
@@ -39,13 +34,9 @@ class PrefixPublisher {
   // prefix may be pending is released.
   void ScheduleCheck(Duration delay = {});
 
-  // Call it when `sequence` is released without an admission.
-  void ReturnCredit(const Sequence& sequence);
-
-  void RemoveExpired(TimePoint now);
+  void RemoveDestroyedSequences() { pending_.RemoveDestroyedSequences(); }
 
   const PendingPrefixes& pending() const { return pending_; }
-  PrefixCredits& credits() { return credits_; }
 
  private:
   bool TryEndWait(const std::shared_ptr<Sequence>& sequence);
@@ -53,7 +44,6 @@ class PrefixPublisher {
   PrefixCache& cache_;
   const ReadyHandler on_ready_;
   PendingPrefixes pending_{cache_};
-  PrefixCredits credits_{cache_};
   std::vector<std::shared_ptr<Sequence>> waiting_sequences_;
   Timer timer_;
 };

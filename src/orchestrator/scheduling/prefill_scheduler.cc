@@ -123,11 +123,10 @@ bool PrefillScheduler::TryAdmitSequence(
   planner_.RecordAdmission();
   if (request.group_id != 0) planner_.CommitGroup(request.group_id);
   if (request.is_new()) {
-    context_.statistics.cached_token_count +=
-        sequence->CountUnbilledPositions();
+    context_.statistics.cached_token_count += sequence->cached_token_count;
     ++context_.statistics.admitted_request_count;
   }
-  request.on_admission(sequence->CountUnbilledPositions());
+  request.on_admission(sequence->cached_token_count);
   return true;
 }
 

@@ -89,23 +89,21 @@ void Scheduler::ShareComputedPrefix(Sequence& sequence) {
                                    table.pages().back().get());
 }
 
-// A next turn's longer wait for its prefix does not count toward the deadline,
-// so it causes no refusal.
+// A longer wait for a prefix, as in a fetch, does not count toward the
+// deadline, so it causes no refusal.
 void Scheduler::QueueSequence(const std::shared_ptr<Sequence>& sequence) {
   const TimePoint now = Clock::now();
   if (sequence->state == State::kReceivingKv)
     sequence->FindPrefix(memory_.kv_cache().prefix_cache(), now);
   prefill_.AddSequence(
       sequence,
-      std::max(sequence->arrival_time,
-               now - PendingPrefixes::kSharedPrefixWaitTimeout),
+      std::max(sequence->arrival_time, now - PendingPrefixes::kWaitTimeout),
       now);
   ScheduleLaunch(now);
 }
 
 void Scheduler::StopSequence(Sequence& sequence, State state) {
   const bool was_stopped = sequence.is_stopped();
-  if (sequence.is_waiting()) publisher_.ReturnCredit(sequence);
   if (!sequence.is_released()) sequence.TransitionTo(state);
   memory_.RecordStop(sequence);
   if (was_stopped && !memory_.has_waiters()) return;
@@ -261,7 +259,7 @@ void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence,
 void Scheduler::RunMaintenance() {
   const TimePoint now = Clock::now();
   context_.fair_queue.RemoveIdleAccounts();
-  publisher_.RemoveExpired(now);
+  publisher_.RemoveDestroyedSequences();
   memory_.ReleaseUnusedMemory(
       now, /*is_idle=*/memory_.load().empty() &&
                now - last_activity_time_ >=

@@ -44,11 +44,6 @@ class Scheduler {
     publisher_.Publish(sequence, output_token_count);
   }
 
-  // Call it before the release of a sequence whose client has left.
-  void RecordAbandonment(const Sequence& sequence) {
-    publisher_.RecordAbandonment(sequence);
-  }
-
   // `offload` is not used by the destructor.
   void SetDecodeOffload(LayerOffload& offload) { decode_.SetOffload(offload); }
   const CostModel& cost_model() const { return context_.cost_model; }

@@ -334,23 +334,6 @@ TEST_F(SchedulerTest, RequestThatOnlySharesAPrefixWaitsBriefly) {
   }
 }
 
-TEST_F(SchedulerTest, NextTurnWaitsIfTheEndOfItsHistoryIsTokenizedDifferently) {
-  CreateScheduler(2);
-  GenerationRequest request = MakeRequest(100, 4);
-  const Stream* first = StartStream(request);
-  RunUntilIdle();
-  request.prompt = first->sequence->tokens;
-  request.prompt[99] ^= 1;  // Merges with the first token of the output.
-  request.prompt.erase(request.prompt.begin() + 100);
-  const Stream* next_turn = StartStream(request);
-  RunUntilIdle();
-  PendingPrefixes prefixes(kv_cache_->prefix_cache());
-  prefixes.Add(first->sequence, 103);
-
-  EXPECT_TRUE(prefixes.ShouldWait(*next_turn->sequence,
-                                  next_turn->sequence->arrival_time + 1900ms));
-}
-
 TEST_F(SchedulerTest, ShortPromptThatExtendsAnotherPromptDoesNotWait) {
   CreateScheduler(2);
   GenerationRequest request = MakeRequest(3, 70);
@@ -363,23 +346,6 @@ TEST_F(SchedulerTest, ShortPromptThatExtendsAnotherPromptDoesNotWait) {
 
   EXPECT_FALSE(
       prefixes.ShouldWait(*other->sequence, other->sequence->arrival_time));
-}
-
-TEST_F(SchedulerTest, PromptWithOneTokenOfALongOutputIsNoNextTurn) {
-  CreateScheduler(2);
-  GenerationRequest request = MakeRequest(100, 20);
-  const Stream* first = StartStream(request);
-  RunUntilIdle();
-  request.prompt.resize(98);
-  request.prompt.resize(110, first->sequence->tokens[98] ^ 1);
-  request.prompt[103] = first->sequence->tokens[102];
-  const Stream* sibling = StartStream(request);
-  RunUntilIdle();
-  PendingPrefixes prefixes(kv_cache_->prefix_cache());
-  prefixes.Add(first->sequence, 119);
-
-  EXPECT_FALSE(prefixes.ShouldWait(*sibling->sequence,
-                                   sibling->sequence->arrival_time + 250ms));
 }
 
 TEST_F(SchedulerTest, WaitOfAnEarlierRequestDoesNotShortenThatOfANextTurn) {
@@ -398,7 +364,7 @@ TEST_F(SchedulerTest, WaitOfAnEarlierRequestDoesNotShortenThatOfANextTurn) {
 
   next_turn->sequence->arrival_time = start_time + 3000ms;
 
-  EXPECT_TRUE(prefixes.ShouldWait(*next_turn->sequence, start_time + 4900ms));
+  EXPECT_TRUE(prefixes.ShouldWait(*next_turn->sequence, start_time + 3100ms));
 }
 
 TEST_F(SchedulerTest, NextTurnDoesNotWaitWithoutAPrefixCache) {

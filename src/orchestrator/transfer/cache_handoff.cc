@@ -12,7 +12,6 @@ void CacheHandoff::SendNewHistories(std::span<const std::string> addresses) {
   const TimePoint time = std::exchange(last_listing_time_, Clock::now());
   std::ranges::move(cache_.ListHistoriesUsedAfter(time),
                     std::front_inserter(queue_));
-  std::ranges::move(credits_.ListAddedAfter(time), std::front_inserter(queue_));
   for (const std::string& address : addresses) {
     if (busy_addresses_.size() < kMaxPeerCount &&
         !failed_addresses_.contains(address) &&
@@ -45,7 +44,6 @@ void CacheHandoff::SendPages(const std::string& address,
   request.mutable_tokens()->Add(history.tokens.begin(), history.tokens.end());
   wire::KvStore& store = *request.mutable_store();
   store.set_idle_seconds(ToSeconds(Clock::now() - history.last_use_time));
-  store.set_is_credit(history.is_credit);
   if (position_count >= 0) {
     const PrefixCache::Match match =
         cache_.PeekPrefix(history.tenant, history.tokens);
@@ -66,11 +64,10 @@ void CacheHandoff::SendPages(const std::string& address,
           queue_.push_front(history);
           failed_addresses_.insert(address);
           busy_addresses_.erase(address);
-        } else if (!history.is_credit &&
-                   reply->position_count() > position_count) {
+        } else if (reply->position_count() > position_count) {
           SendPages(address, history, reply->position_count());
         } else {
-          // The peer has the credit, or its cache is full of newer pages.
+          // The peer's cache is full of newer pages.
           SendNextHistory(address);
         }
       });

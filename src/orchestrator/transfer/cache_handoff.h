@@ -6,13 +6,13 @@
 #include <span>
 #include <string>
 
-#include "orchestrator/kv/prefix_credits.h"
+#include "orchestrator/kv/prefix_cache.h"
 #include "orchestrator/transfer/kv_page_codec.h"
 #include "orchestrator/transfer/kv_peers.h"
 
 namespace moeserve {
 
-// Sends the prefix cache and the credits of a draining orchestrator to others,
+// Sends the prefix cache of a draining orchestrator to others,
 // the most recently used histories first. They keep their age, so they displace
 // only pages that are older. Use it only on the event loop.
 class CacheHandoff {
@@ -21,9 +21,8 @@ class CacheHandoff {
   static constexpr size_t kMaxPeerCount = 8;
 
   // `peers` must run no handler after the handoff's destruction.
-  CacheHandoff(const Decoder& decoder, const PrefixCache& cache,
-               const PrefixCredits& credits, KvPeers& peers)
-      : codec_(decoder), cache_(cache), credits_(credits), peers_(peers) {}
+  CacheHandoff(const Decoder& decoder, const PrefixCache& cache, KvPeers& peers)
+      : codec_(decoder), cache_(cache), peers_(peers) {}
 
   // Starts to send what was used since the last call, to the first of
   // `addresses` that have not failed. Call it periodically.
@@ -37,13 +36,12 @@ class CacheHandoff {
  private:
   void SendNextHistory(const std::string& address);
   // Sends the pages after the `position_count` that the peer has. With -1, it
-  // only asks for that count, or sends a credit.
+  // only asks for that count.
   void SendPages(const std::string& address, PrefixCache::History history,
                  int position_count);
 
   const KvPageCodec codec_;
   const PrefixCache& cache_;
-  const PrefixCredits& credits_;
   KvPeers& peers_;
   std::deque<PrefixCache::History> queue_;
   TimePoint last_listing_time_ = TimePoint::min();

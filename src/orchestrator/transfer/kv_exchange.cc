@@ -45,8 +45,7 @@ KvExchange::KvExchange(SchedulingContext& context, KvMemoryManager& memory,
                memory.kv_cache().prefix_cache(), *peers_, context.statistics,
                std::move(on_fetch_end)),
       server_(context.decoder, memory, publisher, std::move(on_store)),
-      handoff_(context.decoder, memory.kv_cache().prefix_cache(),
-               publisher.credits(), *peers_) {}
+      handoff_(context.decoder, memory.kv_cache().prefix_cache(), *peers_) {}
 
 absl::Status KvExchange::HandleRequest(Connection& connection,
                                        const Frame& frame) {

@@ -70,9 +70,6 @@ void KvFetcher::HandleReply(const std::shared_ptr<Sequence>& sequence,
         status.ToString());
     return on_end_(sequence);
   }
-  sequence->credited_token_count = std::clamp<int>(
-      reply->credited_position_count(), sequence->credited_token_count,
-      sequence->GetReusableTokens().size());
   if (Clock::now() >= sequence->arrival_time + kTimeout)
     return on_end_(sequence);
   if (reply->is_pending()) return ScheduleRetry(sequence);

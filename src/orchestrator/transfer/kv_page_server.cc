@@ -55,9 +55,6 @@ wire::KvReply KvPageServer::FetchPages(TenantId tenant,
                  ConvertPeerSeconds(fetch.wait_seconds()))) {
     reply.set_is_pending(true);
     return reply;
-  } else {
-    reply.set_credited_position_count(
-        publisher_.credits().Take(tenant, tokens, match.token_count));
   }
   reply.set_position_count(match.token_count);
   if (fetch.first_page_index() < std::ssize(match.pages)) {
@@ -71,11 +68,6 @@ wire::KvReply KvPageServer::FetchPages(TenantId tenant,
 absl::Status KvPageServer::StorePages(TenantId tenant,
                                       std::span<const TokenId> tokens,
                                       const wire::KvStore& store) {
-  if (store.is_credit()) {
-    publisher_.credits().Add(
-        tenant, tokens,
-        Clock::now() - ConvertPeerSeconds(store.idle_seconds()));
-  }
   if (!store.has_pages()) return absl::OkStatus();
   const wire::KvPages& message = store.pages();
   RETURN_IF_ERROR(codec_.Verify(tenant, tokens, message));

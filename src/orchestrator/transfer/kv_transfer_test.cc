@@ -122,7 +122,7 @@ class KvTransferTest : public testing::Test {
     const auto sequence = target_.scheduler.StartSequence(std::move(request));
     FinishSequence(*sequence);
     target_.scheduler.ReleaseSequence(*sequence);
-    return sequence->CountUnbilledPositions();
+    return sequence->cached_token_count;
   }
 
   std::shared_ptr<Sequence> ComputeHistory(Node& node,
@@ -201,15 +201,6 @@ TEST_F(KvTransferTest, NewRequestWaitsForTheBillAndGetsOnlyBilledPositions) {
   };
 
   EXPECT_EQ(RunOnTarget(first->tokens), 104);
-}
-
-TEST_F(KvTransferTest, CreditOfTheSourceFollowsTheNextTurnOnce) {
-  const auto first = ComputeHistory(source_, DrawTokens(100));
-  first->page_table.Release();
-  source_.scheduler.PublishPrefix(*first, 0);
-
-  EXPECT_EQ(RunOnTarget(first->tokens), 100);
-  EXPECT_EQ(RunOnTarget(first->tokens), 0);
 }
 
 TEST_F(KvTransferTest, ReplayTakesThePagesOfAStreamThatStillRuns) {
@@ -347,9 +338,7 @@ TEST_F(KvTransferTest, HandoffSendsEveryHistoryToAPeerThatIsNotDraining) {
   history[150] ^= 1;
   const auto branch_prompt = CacheHistory(source_, history);
   FakePeers peers(calls_);
-  const PrefixCredits credits(source_.kv_cache.prefix_cache());
-  CacheHandoff handoff(decoder_, source_.kv_cache.prefix_cache(), credits,
-                       peers);
+  CacheHandoff handoff(decoder_, source_.kv_cache.prefix_cache(), peers);
 
   do {
     handoff.SendNewHistories(std::vector<std::string>{"draining", "target"});

@@ -46,23 +46,6 @@ TEST_F(AccessCheckTest, RefusesASuspendedTenant) {
                       absl::StatusCode::kPermissionDenied);
 }
 
-// It would report one as a conflict of idempotency keys, or as an expired
-// request.
-TEST_F(AccessCheckTest, ThePreviousReleaseGetsNoRefusal) {
-  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
-  ASSERT_OK(connection.ExecuteScript("UPDATE tenants SET is_suspended = true"));
-
-  EXPECT_EQ(QueryInteger(R"(
-    SELECT count(*) FROM tenants, accept_requests(
-      1, '{cmpl-1}', '{1}', ARRAY[tenants.id], '{1}', '{0}', '{0}', '{10}', '{3}',
-      '{552}', '{96}', '{NULL}', '{hash}', '{payload}', '{revoked}'))"),
-            0);
-  EXPECT_EQ(QueryInteger(R"(
-    SELECT count(owner_epoch) FROM tenants,
-      take_over_requests(1, '{cmpl-1}', '{2}', ARRAY[tenants.id]))"),
-            1);
-}
-
 TEST_F(AccessCheckTest, ClaimsDoNotWaitForTheLocksOfTheTenant) {
   Gateway& gateway = AddGateway();
   const OpenTransaction change(

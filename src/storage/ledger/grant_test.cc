@@ -401,22 +401,6 @@ TEST_F(GrantTest, NewCapCountsRunningRequestsAndVoidsAllowances) {
   EXPECT_EQ(AcceptOne().grant.denial, GrantDenial::kCapReached);
 }
 
-TEST_F(GrantTest, RequestOfThePreviousReleaseCountsItsCheckpoints) {
-  const std::string id = GenerateRequestId("cmpl-");
-  ASSERT_OK_AND_ASSIGN(const auto result,
-                       connection_->Execute(fmt::format(R"(
-    SELECT * FROM accept_requests(
-      1, '{{{}}}', '{{0}}', '{{{}}}', ARRAY[get_month_start()], '{{0}}', '{{0}}',
-      '{{10}}', '{{3}}', '{{552}}', '{{96}}', '{{NULL}}', '{{hash}}',
-      '{{payload}}', '{{NULL}}'))",
-                                                        id, tenant_id_)));
-  EXPECT_EQ(result.GetRowCount(), 0);
-
-  Report({id, 1}, kCapTokenCount);
-
-  EXPECT_EQ(AcceptOne().grant.denial, GrantDenial::kCapReached);
-}
-
 TEST_F(GrantTest, PreviousMonthPaysWhileItsCapAllows) {
   const Ownership owner = *AcceptOne(MakePreviousMonthItem()).ownership;
   Renew(owner, {0, 120, 120});

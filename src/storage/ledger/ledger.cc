@@ -68,6 +68,7 @@ class PostgresLedger : public Ledger {
                                        "reports", options.timeout)),
         canceller_(query_worker_, options.lease_duration + options.timeout),
         lookups_(query_worker_, FindRequests),
+        prefix_queries_(query_worker_, MatchPrompts),
         maintainer_(event_loop, *connector_, options, lease_id, *spool_,
                     std::move(replayer), owner_,
                     [this](const Ownership& ownership) {
@@ -164,6 +165,11 @@ class PostgresLedger : public Ledger {
                  });
   }
 
+  void MatchPrompt(PrefixQuery query,
+                   Callback<std::vector<PrefixMatch>> callback) override {
+    prefix_queries_.Add(std::move(query), std::move(callback));
+  }
+
   void ListRequests(RequestListQuery query,
                     Callback<RequestPage> callback) override {
     report_worker_.Submit<RequestPage>(
@@ -241,6 +247,7 @@ class PostgresLedger : public Ledger {
     claims_.set_commit_interval(commit_interval);
     // A stream may stall for a grant, while an accept overlaps its prefill.
     renewer_.set_commit_interval(commit_interval / 2);
+    prefix_queries_.set_interval(commit_interval / 2);
     // At most kTickInterval, for which a due checkpoint waits in any case.
     owner_.set_commit_interval(commit_interval * 5 / 4);
     canceller_.Tick();
@@ -266,6 +273,7 @@ class PostgresLedger : public Ledger {
   postgres::Worker report_worker_;  // Keeps slow reads from delaying resumes.
   RequestCanceller canceller_;
   RequestBatcher<RequestQuery> lookups_;
+  postgres::Batcher<PrefixQuery, std::vector<PrefixMatch>> prefix_queries_;
   LedgerMaintainer maintainer_;
   ResumeWindowQueue resume_windows_;
   PeriodicTimer timer_;

@@ -92,14 +92,32 @@ void LedgerLoad::SendDueOperations() {
   const double rate = options_.request_rate;
   for (; start_time_ && request_count_ < ToSeconds(now - *start_time_) * rate;
        ++request_count_) {
-    Accept(*ledgers_[random_() % ledgers_.size()],
-           *start_time_ + FromSeconds(request_count_ / rate));
+    StartRequest(*ledgers_[random_() % ledgers_.size()],
+                 *start_time_ + FromSeconds(request_count_ / rate));
   }
   while (!streams_.empty() && streams_.begin()->first <= now)
     ContinueStream(std::move(streams_.extract(streams_.begin()).mapped()));
 }
 
-void LedgerLoad::Accept(Ledger& ledger, TimePoint arrival_time) {
+// Continues the tenant's last conversation if that fits the drawn length, which
+// is so for about 40%. Other prompts share 40% of their tokens, as in `peak`.
+// The prefix cache has both.
+PrefixQuery LedgerLoad::DrawPrompt(TenantId tenant_id) {
+  const size_t token_count =
+      DrawTokenCount(kMeanPromptTokenCount, kMaxPromptTokenCount, random_);
+  std::vector<TokenId> prompt = std::exchange(histories_[tenant_id], {});
+  if (prompt.empty() || prompt.size() >= token_count) {
+    prompt.assign(token_count * 2 / 5, static_cast<TokenId>(tenant_id));
+  }
+  const int hit_token_count = static_cast<int>(prompt.size()) - 1;
+  const auto first = tokens_.begin() +
+                     static_cast<ptrdiff_t>(random_() % (tokens_.size() / 2));
+  std::copy_n(first, token_count - prompt.size(), std::back_inserter(prompt));
+  return {tenant_id, /*model_fingerprint=*/0, std::move(prompt),
+          hit_token_count};
+}
+
+void LedgerLoad::StartRequest(Ledger& ledger, TimePoint arrival_time) {
   // Log-uniform, which is close to Zipf(1).
   const auto tenant_id = static_cast<TenantId>(
       std::pow(kTenantCount, std::generate_canonical<double, 32>(random_)));
@@ -107,13 +125,21 @@ void LedgerLoad::Accept(Ledger& ledger, TimePoint arrival_time) {
     ++results_.denied_count;
     return;
   }
-  const int prompt_token_count =
-      DrawTokenCount(kMeanPromptTokenCount, kMaxPromptTokenCount, random_);
-  const size_t payload_offset = random_() % (payload_bytes_.size() / 4) * 2;
+  const auto query = std::make_shared<const PrefixQuery>(DrawPrompt(tenant_id));
   ++open_request_count_;
+  ledger.MatchPrompt(*query, [=, this, &ledger](const auto& matches) {
+    results_.error_count += matches.ok() ? 0 : 1;
+    Accept(ledger, arrival_time, query);
+  });
+}
+
+void LedgerLoad::Accept(Ledger& ledger, TimePoint arrival_time,
+                        const std::shared_ptr<const PrefixQuery>& query) {
+  const int prompt_token_count = static_cast<int>(query->prompt.size());
+  const size_t payload_offset = random_() % (payload_bytes_.size() / 4) * 2;
   ledger.Accept(
       {.id = GenerateRequestId("cmpl-"),
-       .tenant_id = tenant_id,
+       .tenant_id = query->tenant_id,
        .created_time = std::time(nullptr),
        .body_hash = GenerateRandomBytes(32),
        .rates = {92, 96},
@@ -121,8 +147,9 @@ void LedgerLoad::Accept(Ledger& ledger, TimePoint arrival_time) {
        .payload =
            payload_bytes_.substr(payload_offset, 2 * prompt_token_count + 30),
        .key_id = "0123456789ab",
-       .max_tokens = kLoadMaxTokens},
-      [this, &ledger, arrival_time](const absl::StatusOr<Claim>& claim) {
+       .max_tokens = kLoadMaxTokens,
+       .paid_prompt = query->prompt},
+      [this, &ledger, arrival_time, query](const absl::StatusOr<Claim>& claim) {
         if (!claim.ok() || !claim->ownership) {
           ++(claim.ok() ? results_.denied_count : results_.error_count);
           --open_request_count_;
@@ -138,7 +165,8 @@ void LedgerLoad::Accept(Ledger& ledger, TimePoint arrival_time) {
             .ledger = &ledger,
             .ownership = *claim->ownership,
             .tokens = std::span(tokens_).subspan(token_offset, token_count),
-            .granted_count = claim->grant.token_count};
+            .granted_count = claim->grant.token_count,
+            .query = query};
         if (stream.granted_count == 0) return RenewGrant(stream);
         streams_.emplace(now + kFirstTokenDelay, stream);
       });
@@ -185,6 +213,10 @@ void LedgerLoad::RenewGrant(const Stream& stream) {
 
 void LedgerLoad::Settle(const Stream& stream, const Settlement& settlement) {
   results_.settled_token_count += stream.delivered_count;
+  std::vector<TokenId>& history = histories_[stream.query->tenant_id];
+  history = stream.query->prompt;
+  std::ranges::copy(stream.tokens.first(stream.delivered_count),
+                    std::back_inserter(history));
   stream.ledger->Settle(stream.ownership,
                         stream.tokens.first(stream.delivered_count), settlement,
                         [this, start_time = Clock::now()](const auto& outcome) {

@@ -56,10 +56,14 @@ class LedgerLoad {
     int delivered_count = 0;
     int granted_count = 0;
     int next_count = 1;  // Delivered at the next step.
+    std::shared_ptr<const PrefixQuery> query;
   };
 
   void SendDueOperations();
-  void Accept(Ledger& ledger, TimePoint arrival_time);
+  PrefixQuery DrawPrompt(TenantId tenant_id);
+  void StartRequest(Ledger& ledger, TimePoint arrival_time);
+  void Accept(Ledger& ledger, TimePoint arrival_time,
+              const std::shared_ptr<const PrefixQuery>& query);
   void ContinueStream(Stream stream);
   void ScheduleDelivery(Stream stream);
   void RenewGrant(const Stream& stream);
@@ -69,6 +73,8 @@ class LedgerLoad {
   std::mt19937_64 random_;
   std::vector<TokenId> tokens_;
   std::string payload_bytes_;
+  // The prompt and output of each tenant's last request, until its next turn.
+  std::map<TenantId, std::vector<TokenId>> histories_;
   boost::asio::io_context event_loop_;
   prometheus::Registry metrics_;
   TemporaryDirectory spool_directory_;

@@ -133,29 +133,6 @@ TEST_F(LedgerTest, SupersededOwnerNeverLowersTheBill) {
   EXPECT_EQ(GetUsage(gateway), GetExpectedUsage(9));
 }
 
-TEST_F(LedgerTest, RaisesThePositionWithoutAnOwnerUnlessCancelled) {
-  Gateway& gateway = AddGateway();
-  const Ownership ownership = Accept(gateway);
-  const std::string& id = ownership.request_id;
-  ASSERT_OK(Settle(gateway, ownership, 1, kFailed));
-
-  const auto relay_position = [&](int token_count) {  // As 0.7.0 does.
-    wire::OwnerCall call;
-    wire::RequestProgress& progress = *call.add_progress();
-    progress.set_request_id(id);
-    for (const TokenId token : MakeTokens(token_count))
-      progress.add_tokens(token);
-    return Call<wire::OwnerReply>(gateway, &Ledger::ServeRelayedCall, call);
-  };
-
-  ASSERT_OK(relay_position(4));
-  ASSERT_OK(Call<RequestRecord>(gateway, &Ledger::Cancel, tenant_id_, id));
-  ASSERT_OK(relay_position(8));
-
-  EXPECT_EQ(Find(gateway, id)->usage, GetExpectedUsage(4));
-  EXPECT_EQ(GetUsage(gateway), GetExpectedUsage(4));
-}
-
 TEST_F(LedgerTest, ResumesBillOnlyNewPositions) {
   Gateway& gateway = AddGateway();
   Ownership ownership = Accept(gateway);

@@ -82,7 +82,7 @@ TEST_F(OwnershipRaceTest, ReplayThatMeetsATakeoverDoesNotEndTheNewOwner) {
                            RequestStatus::kFailed};
   OpenTransaction takeover(options_.url,
                            "SELECT take_over_requests(2, ARRAY[id], '{5}', "
-                           "ARRAY[tenant_id]) FROM requests");
+                           "ARRAY[tenant_id], ARRAY[key_id]) FROM requests");
   auto replay = std::async(std::launch::async, [&] {
     auto connection = OpenLedger(options_.url).value();
     return ReplayDeliveries(connection, {&record, 1});

@@ -82,7 +82,7 @@ void RequestOwner::EndClaim(const std::string& request_id, const Claim* claim) {
   AddRequest(*claim->ownership, claim->record.tokens.size());
   // If this process exits, the replay of the record releases the grant.
   if (claim->grant.token_count != kUnlimitedGrant)
-    WriteToSpool(requests_.at(GetKey(*claim->ownership)));
+    WriteToSpool(requests_.at(GetKey(*claim->ownership)), {});
 }
 
 void RequestOwner::AddRequest(const Ownership& ownership,
@@ -97,11 +97,20 @@ void RequestOwner::AddRequest(const Ownership& ownership,
   request.spool_slot = spool_.AllocateSlot();
 }
 
-void RequestOwner::WriteToSpool(OwnedRequest& request) {
-  request.spool_record.token_count = GetEndPosition(request.unconfirmed);
+void RequestOwner::WriteToSpool(OwnedRequest& request,
+                                std::span<const TokenId> tokens) {
+  if (tokens.size() > request.hashed_token_count) {
+    request.token_hash = ExtendTokenHash(
+        request.token_hash, tokens.subspan(request.hashed_token_count));
+    request.hashed_token_count = tokens.size();
+  }
+  SpoolRecord& record = request.spool_record;
+  record.token_count = GetEndPosition(request.unconfirmed);
+  record.token_hash =
+      record.token_count == request.hashed_token_count ? request.token_hash : 0;
   // A slot is missing only if its claim has found the spool full.
   if (!request.spool_slot) return;
-  spool_.WriteRecord(*request.spool_slot, request.spool_record);
+  spool_.WriteRecord(*request.spool_slot, record);
 }
 
 RequestOwner::OwnedRequest* RequestOwner::FindUnsettled(const Key& key) {
@@ -116,7 +125,7 @@ void RequestOwner::Checkpoint(const Ownership& ownership,
   OwnedRequest* request = FindUnsettled(GetKey(ownership));
   if (request == nullptr) return;
   const bool has_new_tokens = AppendNewTokens(tokens, request->unconfirmed);
-  if (has_new_tokens) WriteToSpool(*request);
+  if (has_new_tokens) WriteToSpool(*request, tokens);
   const int token_count = tokens.size();
   if (token_count <= request->unconfirmed.start_position()) {
     if (on_commit) channel_.Post(std::move(on_commit));
@@ -150,7 +159,7 @@ void RequestOwner::Settle(const Ownership& ownership,
   progress.set_error_message(settlement.error.message);
   request->spool_record.status = settlement.status;
   request->spool_record.error_code = settlement.error.code;
-  WriteToSpool(*request);
+  WriteToSpool(*request, tokens);
   request->on_settled = std::move(callback);
   request->settlement_deadline =
       Clock::now() +

@@ -78,6 +78,8 @@ class RequestOwner {
   struct OwnedRequest {
     wire::RequestProgress unconfirmed;  // What the ledger is not known to have.
     SpoolRecord spool_record;
+    size_t hashed_token_count = 0;
+    uint64_t token_hash = 0;
     std::optional<Spool::Slot> spool_slot;
     bool is_checkpoint_queued = false;
     TimePoint report_time;      // When Checkpoint() last added tokens.
@@ -98,7 +100,7 @@ class RequestOwner {
 
   void AddRequest(const Ownership& ownership, int recorded_token_count);
   OwnedRequest* FindUnsettled(const Key& key);
-  void WriteToSpool(OwnedRequest& request);
+  void WriteToSpool(OwnedRequest& request, std::span<const TokenId> tokens);
   void Enqueue(OwnedRequest& request);
   void EnqueueUrgently(OwnedRequest& request);
   wire::OwnerCall TakeBatch(TimePoint now);

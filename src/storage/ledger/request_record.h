@@ -75,6 +75,10 @@ struct NewRequest {
   // Keeps RequestRecord::tokens for the retention period.
   bool should_retain_output = false;
   int max_tokens = 0;  // The largest grant that the request can use.
+  // The prompt tokens that the first position pays for, and the number of
+  // outputs that continue them; see PrefixMatch. Empty if no pass is billed.
+  std::vector<TokenId> paid_prompt;
+  int choice_count = 1;
 };
 
 struct RequestError {

@@ -1,7 +1,10 @@
 #ifndef MOESERVE_STORAGE_LEDGER_REQUEST_RECORD_READER_H_
 #define MOESERVE_STORAGE_LEDGER_REQUEST_RECORD_READER_H_
 
+#include <vector>
+
 #include "storage/ledger/ledger_callback.h"
+#include "storage/ledger/prompt_prefixes.h"
 #include "storage/ledger/request_record.h"
 
 namespace moeserve {
@@ -15,6 +18,9 @@ class RequestRecordReader {
   // NotFound covers other tenants' requests.
   virtual void FindRequest(RequestQuery query,
                            LedgerCallback<RequestRecord> callback) = 0;
+
+  virtual void MatchPrompt(
+      PrefixQuery query, LedgerCallback<std::vector<PrefixMatch>> callback) = 0;
 
   // InvalidArgument for an unknown `after_id` or a `limit` out of range.
   virtual void ListRequests(RequestListQuery query,

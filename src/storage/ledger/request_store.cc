@@ -39,7 +39,7 @@ std::optional<Bytes> HashIdempotencyKey(const std::string& key) {
   return Bytes{ComputeSha256(key)};
 }
 
-Bytes EncodeTokens(const google::protobuf::RepeatedField<TokenId>& tokens) {
+Bytes EncodeTokens(std::span<const TokenId> tokens) {
   return {{reinterpret_cast<const char*>(tokens.data()),
            tokens.size() * sizeof(TokenId)}};
 }
@@ -158,6 +158,27 @@ int64_t CountCallsPerToken(const NewRequest& request) {
   return CountCalls(request, 2) - CountCalls(request, 1);
 }
 
+// The columns of the table prompt_prefixes.
+struct IndexedPrompt {
+  std::optional<Bytes> page_hashes;  // Absent if it gets no row.
+  Bytes stem;
+  Bytes suffix;
+};
+
+IndexedPrompt IndexPrompt(const NewRequest& request) {
+  const std::span<const TokenId> prompt = request.paid_prompt;
+  if (prompt.empty() ||
+      std::ssize(prompt) + request.max_tokens <= kPrefixPageTokenCount) {
+    return {};
+  }
+  const auto head =
+      prompt.first(prompt.size() - CountSuffixTokens(prompt.size()));
+  return {Bytes{ComputePrefixHashes(request.tenant_id,
+                                    request.model_fingerprint, head)},
+          EncodeTokens(head.last(head.size() % kPrefixPageTokenCount)),
+          EncodeTokens(prompt.subspan(head.size()))};
+}
+
 // Returns the bounds, with 0 <= start <= end.
 std::pair<int64_t, int64_t> ClampPeriod(const Period& period) {
   const int64_t start_time =
@@ -213,7 +234,12 @@ BatchResult RecordProgressRange(Connection& connection, const Range& items) {
   parameters.AddArray(items, &wire::RequestProgress::request_id)
       .AddArray(items, &wire::RequestProgress::epoch)
       .AddArray(items, &wire::RequestProgress::start_position)
-      .AddArray(items, [](Item item) { return EncodeTokens(item.tokens()); })
+      .AddArray(
+          items,
+          [](Item item) {
+            return EncodeTokens({item.tokens().data(),
+                                 static_cast<size_t>(item.tokens_size())});
+          })
       .AddArray(items,
                 [](Item item) -> std::optional<std::string_view> {
                   if (!item.has_status()) return std::nullopt;
@@ -251,6 +277,8 @@ BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
                            std::span<const AcceptItem> items) {
   using Request = const NewRequest&;
   const std::vector<SplitPayload> payloads = SplitPayloads(items);
+  std::vector<IndexedPrompt> prompts(items.size());
+  std::ranges::transform(items, prompts.begin(), IndexPrompt);
   Parameters parameters;
   parameters.Add(lease_id)
       .AddArray(items, &NewRequest::id)
@@ -280,7 +308,11 @@ BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
       .AddArray(items, &NewRequest::should_retain_output)
       .AddArray(items, &AcceptItem::max_tenant_payload_bytes)
       .AddArray(payloads, &SplitPayload::shared_id)
-      .AddArray(payloads, &SplitPayload::suffix);
+      .AddArray(payloads, &SplitPayload::suffix)
+      .AddArray(prompts, &IndexedPrompt::page_hashes)
+      .AddArray(prompts, &IndexedPrompt::stem)
+      .AddArray(prompts, &IndexedPrompt::suffix)
+      .AddArray(items, &NewRequest::choice_count);
   ASSIGN_OR_RETURN(auto claims,
                    CallBatchFunction(connection, "accept_requests", parameters,
                                      items.size(), kClaimColumns));
@@ -356,7 +388,10 @@ BatchResult ReplayDeliveries(Connection& connection,
       .AddArray(items, &SpoolRecord::epoch)
       .AddArray(items, &SpoolRecord::token_count)
       .AddArray(items, [](Item item) { return GetStatusName(item.status); })
-      .AddArray(items, [](Item item) { return Bytes{item.error_code}; });
+      .AddArray(items, [](Item item) { return Bytes{item.error_code}; })
+      .AddArray(items, [](Item item) {
+        return static_cast<int64_t>(item.token_hash);
+      });
   return CallBatchFunction(connection, "replay_deliveries", parameters,
                            items.size());
 }
@@ -389,6 +424,50 @@ BatchResult FindRequests(Connection& connection,
                                                   parameters, items.size()));
   RETURN_IF_ERROR(ReadUsageFinality(connection, claims));
   return claims;
+}
+
+absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
+    Connection& connection, std::span<const PrefixQuery> items) {
+  using Query = const PrefixQuery&;
+  constexpr const char* kStatement = R"(
+    SELECT result.* FROM unnest($1, $2, $3, $4) WITH ORDINALITY
+             AS items (tenant_id, hashes, prompt, known_count, number),
+           match_prompt(number, tenant_id, hashes, prompt, known_count) AS result)";
+  Parameters parameters;
+  parameters.AddArray(items, &PrefixQuery::tenant_id)
+      .AddArray(items,
+                [](Query query) {
+                  return Bytes{ComputePrefixHashes(
+                      query.tenant_id, query.model_fingerprint, query.prompt)};
+                })
+      .AddArray(items, [](Query query) { return EncodeTokens(query.prompt); })
+      .AddArray(items, &PrefixQuery::known_token_count);
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.ExecuteLocalRead(kStatement, parameters));
+  std::vector<std::vector<PrefixMatch>> matches(items.size());
+  for (int index = 0; index < result.GetRowCount(); ++index) {
+    RowReader row = result.GetRow(index);
+    const int64_t item_index = row.ReadInteger() - 1;
+    PrefixMatch& match = matches.at(item_index).emplace_back();
+    match.prompt_token_count = static_cast<int>(row.ReadInteger());
+    match.matched_token_count = static_cast<int>(row.ReadInteger());
+    match.recorded_token_count = static_cast<int>(row.ReadInteger());
+    const bool has_owner = !row.IsNextNull();
+    const Duration renewal_age = FromSeconds(row.ReadDouble());
+    if (has_owner) match.renewal_age = renewal_age;
+    match.tokens = DecodeTokens(row.ReadString());
+    match.payload = row.ReadString();
+    // The ledger has only the hash of an output that a spool has reported.
+    const int spooled_count = static_cast<int>(row.ReadInteger());
+    const std::span<const TokenId> prompt = items[item_index].prompt;
+    if (spooled_count > 0 &&
+        ExtendTokenHash(
+            0, prompt.subspan(match.prompt_token_count, spooled_count)) ==
+            static_cast<uint64_t>(row.ReadInteger())) {
+      match.matched_token_count = match.prompt_token_count + spooled_count;
+    }
+  }
+  return matches;
 }
 
 absl::StatusOr<bool> RunMaintenance(Connection& connection,

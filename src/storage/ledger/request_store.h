@@ -9,6 +9,7 @@
 #include "absl/status/statusor.h"
 #include "base/status_macros.h"
 #include "storage/ledger/ledger.h"
+#include "storage/ledger/prompt_prefixes.h"
 #include "storage/ledger/request_record.h"
 #include "storage/ledger/spool_record.h"
 #include "storage/postgres/batcher.h"
@@ -87,6 +88,8 @@ BatchResult CancelRequests(postgres::Connection& connection,
                            std::span<const CancelItem> items);
 BatchResult FindRequests(postgres::Connection& connection,
                          std::span<const RequestQuery> items);
+absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
+    postgres::Connection& connection, std::span<const PrefixQuery> items);
 
 // Expires leases, rolls up and finalizes usage, applies monthly caps, and
 // archives and deletes old rows. Returns true if work remains.

@@ -18,11 +18,14 @@ struct SpoolRecordLayout {
   int64_t failed_claim_id;
   int32_t epoch;
   int32_t token_count;
+  // Unless the id reaches it, SpoolRecord::token_hash is in the last 8 bytes.
   std::array<char, 64> request_id;
   uint8_t status;  // A RequestStatus.
   std::array<char, 31> error_code;
 };
 static_assert(sizeof(SpoolRecordLayout) == kSpoolRecordSize);
+
+constexpr size_t kTokenHashOffset = 56;
 
 // Keeps the ledger's integer arithmetic on a count from overflowing.
 constexpr int kMaxSpooledTokenCount = 1 << 24;
@@ -53,10 +56,22 @@ std::optional<SpoolRecord> DecodeSpoolRecord(std::string_view bytes) {
       record.status > RequestStatus::kFailed) {
     return std::nullopt;
   }
+  if (record.request_id.size() < kTokenHashOffset) {
+    std::memcpy(&record.token_hash, &layout.request_id[kTokenHashOffset],
+                sizeof(record.token_hash));
+  }
   return record;
 }
 
 }  // namespace
+
+uint64_t ExtendTokenHash(uint64_t hash, std::span<const TokenId> tokens) {
+  for (const TokenId token : tokens) {
+    const std::array<uint64_t, 2> input = {hash, static_cast<uint64_t>(token)};
+    hash = ComputeChecksum(std::as_bytes(std::span(input)));
+  }
+  return hash;
+}
 
 EncodedSpoolRecord EncodeSpoolRecord(const SpoolRecord& record) {
   SpoolRecordLayout layout{.lease_id = record.lease_id,
@@ -65,6 +80,10 @@ EncodedSpoolRecord EncodeSpoolRecord(const SpoolRecord& record) {
                            .token_count = record.token_count,
                            .status = static_cast<uint8_t>(record.status)};
   record.request_id.copy(layout.request_id.data(), layout.request_id.size());
+  if (record.request_id.size() < kTokenHashOffset) {
+    std::memcpy(&layout.request_id[kTokenHashOffset], &record.token_hash,
+                sizeof(record.token_hash));
+  }
   record.error_code.copy(layout.error_code.data(), layout.error_code.size());
   layout.checksum = ComputeRecordChecksum(layout);
   return std::bit_cast<EncodedSpoolRecord>(layout);

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -14,7 +15,7 @@
 namespace moeserve {
 
 // What one ownership is known to have delivered. It holds no token ids, because
-// a resume regenerates them.
+// a resume regenerates them, and a next turn brings them.
 struct SpoolRecord {
   using Key = std::tuple<std::string, int, int64_t, int64_t>;
 
@@ -37,7 +38,12 @@ struct SpoolRecord {
   // If not 0, the record instead asks to undo this accept or takeover, whose
   // client got an error.
   int64_t failed_claim_id = 0;
+  uint64_t token_hash = 0;  // From ExtendTokenHash(), or 0 if it is unknown.
 };
+
+// Returns the hash of an output that continues with `tokens`. That of an empty
+// output is 0.
+uint64_t ExtendTokenHash(uint64_t hash, std::span<const TokenId> tokens);
 
 // A spool file is an array of encoded records, each with its own checksum. An
 // unused one is all zeros.

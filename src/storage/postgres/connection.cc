@@ -216,6 +216,14 @@ absl::StatusOr<Result> Connection::Execute(const std::string& statement,
   return std::move(results[preconditions_.size()]);
 }
 
+absl::StatusOr<Result> Connection::ExecuteLocalRead(
+    const std::string& statement, const Parameters& parameters) {
+  const bool had_barrier = std::exchange(has_barrier_, false);
+  absl::StatusOr<Result> result = Execute(statement, parameters);
+  has_barrier_ = had_barrier;
+  return result;
+}
+
 absl::StatusOr<std::string> Connection::PrepareStatement(
     const std::string& statement, std::span<const Oid> types) {
   const auto [entry, is_new] = statement_names_.try_emplace(

@@ -120,6 +120,11 @@ class Connection {
   absl::StatusOr<Result> Execute(const std::string& statement,
                                  const Parameters& parameters = {});
 
+  // As Execute() before RequireReplicatedReads(), which saves a commit. For a
+  // read whose result matters only through a later write.
+  absl::StatusOr<Result> ExecuteLocalRead(const std::string& statement,
+                                          const Parameters& parameters);
+
   // Runs several statements as one transaction.
   absl::Status ExecuteScript(const std::string& statements);
 

@@ -1,6 +1,7 @@
 -- Returns a refusal for an item without access or past its payload limit, and the
 -- earlier request for one whose idempotency key is in use. See grant_accepts() for
--- capped tenants, and SplitPayloads() for `shared_ids` and `shared_suffixes`.
+-- capped tenants, SplitPayloads() for `shared_ids` and `shared_suffixes`, and
+-- the table prompt_prefixes for the last four parameters.
 CREATE OR REPLACE FUNCTION accept_requests(
   owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[],
   created_times bigint[], seeds bigint[], fingerprints bigint[],
@@ -8,18 +9,18 @@ CREATE OR REPLACE FUNCTION accept_requests(
   token_call_counts bigint[], idempotency_hashes bytea[], body_hashes bytea[],
   new_payloads bytea[], key_ids text[], max_counts integer[] DEFAULT NULL,
   retention_flags boolean[] DEFAULT NULL, payload_limits bigint[] DEFAULT NULL,
-  shared_ids bytea[] DEFAULT NULL, shared_suffixes bytea[] DEFAULT NULL)
+  shared_ids bytea[] DEFAULT NULL, shared_suffixes bytea[] DEFAULT NULL,
+  prompt_hashes bytea[] DEFAULT NULL, prompt_stems bytea[] DEFAULT NULL,
+  prompt_suffixes bytea[] DEFAULT NULL, choice_counts integer[] DEFAULT NULL)
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   item record;
+  inserted_numbers bigint[] := '{}';
 BEGIN
   PERFORM require_replication();
   FOR item IN
-    -- 0.7.0 passes no max_counts, and cannot read a refusal.
-    SELECT *, CASE WHEN max_counts IS NOT NULL THEN
-                coalesce(find_access_error(tenant_id, key_id),
-                         find_payload_limit_error(tenant_id, payload_limit))
-              END AS access_error
+    SELECT *, coalesce(find_access_error(tenant_id, key_id),
+                       find_payload_limit_error(tenant_id, payload_limit)) AS access_error
     FROM unnest(ids, claim_ids, tenant_ids, created_times, seeds,
                 fingerprints, prompt_counts, cached_counts,
                 prompt_call_counts, token_call_counts,
@@ -53,6 +54,7 @@ BEGIN
           VALUES (item.id, owner_lease_id, item.claim_id);
         INSERT INTO payloads VALUES (item.id, item.payload, item.tenant_id,
           item.shared_id, item.should_retain_output IS TRUE);
+        inserted_numbers := inserted_numbers || item.number;
         IF item.shared_id IS NOT NULL THEN
           INSERT INTO shared_payloads
             SELECT item.shared_id, item.tenant_id, array_agg(id), string_agg(suffix, '')
@@ -71,5 +73,13 @@ BEGIN
       EXIT WHEN FOUND;
     END LOOP;
   END LOOP;
+  INSERT INTO prompt_prefixes
+    SELECT tenant_ids[number], now(), choice_counts[number], ids[number],
+           get_block_hashes(prompt_hashes[number], block_index),
+           CASE WHEN block_index = last_index THEN prompt_stems[number] END,
+           CASE WHEN block_index = last_index THEN prompt_suffixes[number] END
+    FROM unnest(inserted_numbers) AS number,
+         LATERAL (SELECT count_hashed_pages(prompt_hashes[number]) / 128) AS blocks (last_index),
+         generate_series(0, last_index) AS block_index;
   RETURN QUERY SELECT * FROM grant_accepts(ids, tenant_ids, max_counts);
 END $$;

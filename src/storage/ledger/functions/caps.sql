@@ -89,7 +89,7 @@ END $$;
 -- Returns the capped tenants whose deliveries may have reached the cap in the month
 -- from `period_start`. Summing every running request would take most of a second. An
 -- allowance shows that the grants are below the cap, and only the owner of an empty
--- grant, such as a gateway of 0.7.0, delivers more.
+-- grant, as under a new cap, delivers more.
 CREATE OR REPLACE FUNCTION list_tenants_near_cap(period_start bigint)
 RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -45,8 +45,7 @@ END $$;
 
 -- Grants the requests that accept_requests() has just inserted. Returns a row with
 -- `owner_epoch` for each that has a grant. If a tenant's budget is exhausted, it
--- deletes them and returns refusals. A gateway of 0.7.0 passes no `max_counts` and
--- ignores grants, so its requests get empty ones and no rows.
+-- deletes them and returns refusals.
 CREATE OR REPLACE FUNCTION grant_accepts(ids text[], tenant_ids bigint[],
                                          max_counts integer[])
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
@@ -63,7 +62,6 @@ BEGIN
   items := ARRAY(
     SELECT ROW(id, 1, number, 1, greatest(max_counts[number], 1))::grant_request
     FROM open_grants(capped_ids) AS id, array_position(ids, id) AS number);
-  IF max_counts IS NULL THEN RETURN; END IF;
   FOR denied IN SELECT * FROM issue_grants(items, true) LOOP
     CONTINUE WHEN EXISTS (SELECT FROM unnest(denied.tenant_items)
                           WHERE get_granted_tokens(request_id, 1) > 0);

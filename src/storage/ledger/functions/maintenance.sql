@@ -99,7 +99,7 @@ BEGIN
   PERFORM observe_clock(row_limit);
   PERFORM record_accepted_loss();
   row_count := greatest(expire_leases(lease_duration, row_limit),
-                        purge_deleted_tenants(row_limit));
+                        purge_deleted_tenants(row_limit), expire_prefixes(row_limit));
   PERFORM roll_up_usage();
   PERFORM roll_up_payload_changes();
   IF is_clock_stable() THEN

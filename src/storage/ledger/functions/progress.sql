@@ -41,19 +41,6 @@ BEGIN
   END IF;
 END $$;
 
--- Records the position from which a client has tried to resume. That resume has
--- delivered nothing, and so must not change the bill that a cancel has reported.
-CREATE OR REPLACE FUNCTION record_resume_position(
-  request_id text, start_position integer, suffix bytea)
-RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  IF (read_request(request_id)).status = 'cancelled'
-     OR (SELECT is_cancel_requested FROM streams WHERE id = request_id) THEN
-    RETURN;
-  END IF;
-  PERFORM record_delivery(request_id, start_position, suffix, false);
-END $$;
-
 CREATE OR REPLACE FUNCTION record_checkpoint(
   request_id text, owner_epoch integer, start_position integer, suffix bytea)
 RETURNS void LANGUAGE plpgsql AS $$
@@ -170,9 +157,7 @@ BEGIN
     WHERE number NOT IN (SELECT unnest(plain_numbers))
     ORDER BY id COLLATE "C", epoch, number
   LOOP
-    IF item.epoch = 0 THEN
-      PERFORM record_resume_position(item.id, item.start_position, item.suffix);
-    ELSIF item.status IS NULL THEN
+    IF item.status IS NULL THEN
       PERFORM record_checkpoint(item.id, item.epoch, item.start_position,
                                 item.suffix);
     ELSIF record_settlement(item.id, item.epoch, item.start_position, item.suffix,

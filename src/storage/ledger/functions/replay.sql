@@ -3,7 +3,7 @@
 -- so a settlement is the owner's only if the lease matches too.
 CREATE OR REPLACE FUNCTION replay_deliveries(
   ids text[], lease_ids bigint[], epochs integer[], token_counts integer[],
-  statuses text[], codes bytea[])
+  statuses text[], codes bytea[], token_hashes bigint[] DEFAULT NULL)
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   item record;
@@ -19,7 +19,12 @@ BEGIN
     ORDER BY id COLLATE "C", epoch, number
   LOOP
     IF item.epoch = 0 THEN
-      PERFORM record_resume_position(item.id, item.token_count, '');
+      -- Spools before 0.8.0 have the position from which a client has tried to resume.
+      -- That has delivered nothing, and must not change the bill that a cancel has reported.
+      IF (read_request(item.id)).status <> 'cancelled' AND
+         (SELECT is_cancel_requested FROM streams WHERE id = item.id) IS NOT TRUE THEN
+        PERFORM record_delivery(item.id, item.token_count, '', false);
+      END IF;
     ELSIF item.status = 'running' THEN
       PERFORM record_delivery(item.id, item.token_count, '', false);
     ELSIF EXISTS (SELECT FROM streams WHERE id = item.id AND epoch = item.epoch
@@ -31,6 +36,10 @@ BEGIN
         item.id, item.epoch, item.token_count, '', item.status, item.code,
         'the gateway of this request exited after the error');
     END IF;
+    UPDATE prompt_prefixes
+      SET spooled_tokens = item.token_count, spooled_hash = token_hashes[item.number]
+      WHERE id = item.id AND stem IS NOT NULL AND token_hashes[item.number] <> 0
+        AND item.token_count > coalesce(spooled_tokens, 0);
     result := get_request(item.number, item.id, false, false);
     IF result.id IS NOT NULL THEN RETURN NEXT result; END IF;
   END LOOP;

@@ -1,6 +1,6 @@
 CREATE OR REPLACE FUNCTION take_over_requests(
   owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[],
-  key_ids text[] DEFAULT NULL)
+  key_ids text[])
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   item record;
@@ -9,9 +9,7 @@ DECLARE
 BEGIN
   PERFORM require_replication();
   FOR item IN
-    -- 0.7.0 passes no key_ids, and cannot read a refusal.
-    SELECT *, CASE WHEN key_ids IS NOT NULL
-                THEN find_access_error(tenant_id, key_id) END AS access_error
+    SELECT *, find_access_error(tenant_id, key_id) AS access_error
     FROM unnest(ids, claim_ids, tenant_ids, key_ids)
       WITH ORDINALITY AS items (id, claim_id, tenant_id, key_id, number)
     ORDER BY id COLLATE "C", number

@@ -50,6 +50,8 @@ InMemoryRequestLog::InMemoryRequestLog(boost::asio::io_context& event_loop,
                 std::bind_front(&Store::RenewGrants, &store)),
       lookups_(client_, Channel::kQueries,
                MakeStatement(store, &Store::FindRequest)),
+      prefix_queries_(client_, Channel::kQueries,
+                      MakeStatement(store, &Store::MatchPrompt)),
       tenants_(store.tenants().directory()),
       timer_(event_loop, kTickInterval, [this] { Tick(); }) {}
 
@@ -232,6 +234,11 @@ void InMemoryRequestLog::ContinueCancel(TenantId tenant_id,
 void InMemoryRequestLog::FindRequest(RequestQuery query,
                                      Callback<RequestRecord> callback) {
   lookups_.Add(std::move(query), std::move(callback));
+}
+
+void InMemoryRequestLog::MatchPrompt(
+    PrefixQuery query, Callback<std::vector<PrefixMatch>> callback) {
+  prefix_queries_.Add(std::move(query), std::move(callback));
 }
 
 void InMemoryRequestLog::GetUsage(TenantId tenant_id, Period period,

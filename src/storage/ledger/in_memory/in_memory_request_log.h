@@ -68,6 +68,8 @@ class InMemoryRequestLog final : public Ledger {
 
   void FindRequest(RequestQuery query,
                    Callback<RequestRecord> callback) override;
+  void MatchPrompt(PrefixQuery query,
+                   Callback<std::vector<PrefixMatch>> callback) override;
   void ListRequests(RequestListQuery query,
                     Callback<RequestPage> callback) override;
   void GetUsage(TenantId tenant_id, Period period,
@@ -134,6 +136,7 @@ class InMemoryRequestLog final : public Ledger {
   Batcher<TakeoverItem, Claim> takeovers_;
   Batcher<RenewalItem, Grant> renewals_;
   Batcher<RequestQuery, RequestRecord> lookups_;
+  Batcher<PrefixQuery, std::vector<PrefixMatch>> prefix_queries_;
   std::list<OpenClaim> open_claims_;
   int64_t claim_count_ = 0;
   int64_t delivery_count_ = 0;

@@ -39,6 +39,10 @@ class LeaseTable {
                               duration;
   }
 
+  Duration GetRenewalAge(LeaseId lease_id) const {
+    return Clock::now() - leases_[lease_id].renewal_time;
+  }
+
   bool IsRecentlyRenewed(LeaseId lease_id) const {
     return Clock::now() < leases_[lease_id].renewal_time + kSilenceTimeout;
   }

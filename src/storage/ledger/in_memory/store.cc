@@ -326,6 +326,39 @@ absl::StatusOr<RequestRecord> Store::FindRequest(const RequestQuery& query) {
   return record;
 }
 
+absl::StatusOr<std::vector<PrefixMatch>> Store::MatchPrompt(
+    const PrefixQuery& query) {
+  std::vector<PrefixMatch> matches;
+  for (const RequestRow& row : requests_) {
+    const NewRequest& request = row.request;
+    if (request.tenant_id != query.tenant_id || request.paid_prompt.empty() ||
+        request.model_fingerprint != query.model_fingerprint) {
+      continue;
+    }
+    std::vector<TokenId> history = request.paid_prompt;
+    const int prompt_count = static_cast<int>(history.size());
+    if (request.choice_count == 1)
+      history.insert(history.end(), row.tokens.begin(), row.tokens.end());
+    const int matched_count = static_cast<int>(
+        std::ranges::mismatch(history, query.prompt).in1 - history.begin());
+    PrefixMatch match{prompt_count, matched_count, row.CountRecordedTokens()};
+    if (matched_count < prompt_count - CountSuffixTokens(prompt_count)) {
+      match.matched_token_count -= matched_count % kPrefixPageTokenCount;
+      match.prompt_token_count = match.matched_token_count;
+      if (match.CountPaidTokens() == 0) continue;
+    } else if (!row.has_ended && !leases_.IsReplayed(*row.lease_id)) {
+      match.renewal_age = leases_.GetRenewalAge(*row.lease_id);
+    }
+    if (request.choice_count > 1 && matched_count == prompt_count &&
+        std::ssize(query.prompt) > prompt_count) {
+      match.tokens = row.tokens;
+      match.payload = request.payload;
+    }
+    matches.push_back(std::move(match));
+  }
+  return matches;
+}
+
 PeriodUsage Store::GetUsage(TenantId tenant_id, const Period& period) const {
   PeriodUsage usage;
   for (const RequestRow& row : requests_) {

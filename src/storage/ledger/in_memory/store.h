@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "storage/ledger/in_memory/budgets.h"
+#include "storage/ledger/prompt_prefixes.h"
 
 namespace moeserve::in_memory {
 
@@ -64,6 +65,9 @@ class Store {
                                               const std::string& request_id,
                                               bool can_supersede);
   absl::StatusOr<RequestRecord> FindRequest(const RequestQuery& query);
+  // Compares the query with every request, and omits none that matches.
+  absl::StatusOr<std::vector<PrefixMatch>> MatchPrompt(
+      const PrefixQuery& query);
   // Counts each request at its creation, also after its month was closed.
   PeriodUsage GetUsage(TenantId tenant_id, const Period& period) const;
   // Also counts what running requests have delivered against a new cap.

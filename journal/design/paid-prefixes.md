@@ -1,0 +1,54 @@
+# The ledger decides which prompt tokens are paid for
+
+**Problem.** `cached_tokens` was the orchestrator's cache hit. Testers found over ten ways to lose that hit, several without a fault
+([the bug](../bugs/ledger/history-billed-again.md)). KV transfers, credits and waits had each narrowed the gap. The bill needs a record that
+survives whatever the orchestrators do, at 1,650 requests/s and with few rows.
+
+## The index
+
+A lookup needs the longest common prefix of a prompt with any recent history of its tenant, to the token.
+
+| Option | Verdict |
+|---|---|
+| A row for each page, written with the bill | 19 rows for a typical request, each refreshed by every later turn. The partial last page needs another mechanism. Not built |
+| A radix tree, with a row for the positions that each request has paid for | One row, but each turn refreshes all its ancestors, so the first user's message lives as long as the system prompt. Concurrent first turns share a key. Not built |
+| A B-tree on the tokens themselves | Exact, but a key may have 2,704 bytes, and the index would be as large as the prompts. Not built |
+| A B-tree on the prompt's chained page hashes, followed by its last tokens | Chosen |
+
+Prompts with common pages are neighbors in that order. So one row for each request answers both questions: which earlier prompts start this one, and how
+many whole pages does it share with any. The row is written by the accept and never updated, except by the replay of a spool. The output is not indexed,
+since `streams` has it: once an earlier prompt is found, its recorded tokens are compared directly. So checkpoints and settlements write nothing more, and every path that bills,
+including a relay or a resume through a gateway of 0.8.0, is covered without knowing of the index.
+
+- The key omits the last four tokens of a prompt, which can merge with the answer in text.
+- The search goes from the longest earlier prompt to the shortest, and stops at one that has paid for part of itself. A turn of a long conversation thus reads one row.
+- Hashes are SHA-256, cut to 6 bytes, and start from the tenant and the model. With a hash that a tenant could invert, it could make any prompt free.
+- With `n`, the ledger has the choices' tokens in one sequence, and only the tokenizer knows where each ends. The gateway splits them.
+- A prefix that ends inside an earlier prompt counts in whole pages. Counting its tokens would read a payload for every request with a system prompt.
+
+The bill is the larger of this count and the hit. The cache still has only billed positions, which gateways of 0.8.0 rely on.
+
+## A next turn that overtakes the bill
+
+| Option | Verdict |
+|---|---|
+| Count accepted requests as paid | A client that disconnects before the first token would get its prompt free |
+| Lower the next turn's bill afterwards | Its response has already reported the usage |
+| Ask the owner through a notice | A gateway of 0.8.0 that relays the notice reads it as a cancel |
+| Wait until the owner has written what it knew | Chosen |
+
+An owner's renewals and writes share one connection, so a renewal on schedule shows that earlier deliveries are committed. The lookup is therefore a read before the accept,
+which the gateway repeats, and not a part of it. That also keeps an array's accepts in one transaction. If the owner is silent, the request gets a
+retryable 503 instead of a wrong bill.
+
+A spool has counts and no tokens. Believing any tokens of that count would bill less than was paid for. So a record now has a hash of the output, in
+the unused end of its id field, which 0.8.0 ignores.
+
+## What was deleted
+
+`PrefixCredits` with its part of the fetch and the handoff, the 2 s wait of next turns and the heuristic that recognized them, and the reports of abandoned streams: 249 lines
+of the orchestrator and the protocol, and 190 of tests and the simulation. The wait of 0.2 s, the markers and the transfers stay, because they save a prefill.
+
+## Cost
+
+To be measured.

@@ -1,0 +1,233 @@
+// The index of prompts in PostgreSQL, against the comparison with every request
+// in memory.
+
+#include <algorithm>
+#include <random>
+#include <vector>
+
+#include "storage/ledger/in_memory/contract_fixture_testing.h"
+#include "storage/ledger/schema.h"
+
+namespace moeserve::in_memory {
+namespace {
+
+using Tokens = std::vector<TokenId>;
+
+Tokens JoinTokens(Tokens first, const Tokens& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+class PromptPrefixTest : public ContractFixture {
+ protected:
+  void StartGateway(Backend backend) {
+    UseBackend(backend);
+    gateway_ = &AddGateway();
+    random_.seed(1);
+  }
+
+  // A small vocabulary makes prompts share the start of a page.
+  Tokens DrawTokens(size_t token_count) {
+    Tokens tokens(token_count);
+    for (TokenId& token : tokens)
+      token = static_cast<TokenId>(random_() % 3 * 255);
+    return tokens;
+  }
+
+  PrefixQuery MakeQuery(const Tokens& prompt) const {
+    return {tenant_id_, MakeRequest().model_fingerprint, prompt};
+  }
+
+  std::vector<PrefixMatch> FindMatches(const PrefixQuery& query) {
+    return Call<std::vector<PrefixMatch>>(*gateway_, &Ledger::MatchPrompt,
+                                          query)
+        .value();
+  }
+
+  int CountPaidTokens(const PrefixQuery& query) {
+    int token_count = query.known_token_count;
+    for (const PrefixMatch& match : FindMatches(query))
+      token_count = std::max(token_count, match.CountPaidTokens());
+    return token_count;
+  }
+  int CountPaidTokens(const Tokens& prompt) {
+    return CountPaidTokens(MakeQuery(prompt));
+  }
+
+  Ownership AcceptPrompt(const Tokens& prompt, int choice_count = 1) {
+    NewRequest request = MakeRequest();
+    request.prompt_token_count = static_cast<int>(prompt.size());
+    request.cached_token_count =
+        std::min(CountPaidTokens(prompt), request.prompt_token_count - 1);
+    request.max_tokens = 200;
+    request.paid_prompt = prompt;
+    request.choice_count = choice_count;
+    return Accept(*gateway_, request);
+  }
+
+  void SettleOutput(const Ownership& ownership, const Tokens& output,
+                    RequestStatus status = RequestStatus::kCompleted) {
+    ASSERT_OK(Call<Outcome>(*gateway_, &Ledger::Settle, ownership, output,
+                            Settlement{status}));
+  }
+
+  // Returns the paid tokens of each turn of random conversations, which share
+  // prefixes, branch, and differ from their histories.
+  std::vector<int> RunConversations(Backend backend, size_t first_size) {
+    StartGateway(backend);
+    std::vector<Tokens> histories = {{}, DrawTokens(first_size)};
+    std::vector<int> counts;
+    for (int turn = 0; turn < 150; ++turn) {
+      Tokens prompt = histories[random_() % histories.size()];
+      if (random_() % 3 == 0)
+        prompt.resize(prompt.size() -
+                      std::min<size_t>(prompt.size(), random_() % 150));
+      prompt = JoinTokens(prompt, DrawTokens(1 + random_() % 70));
+      PrefixQuery query = MakeQuery(prompt);
+      query.known_token_count = static_cast<int>(random_() % prompt.size());
+      counts.push_back(CountPaidTokens(prompt));
+      EXPECT_EQ(CountPaidTokens(query),
+                std::max(counts.back(), query.known_token_count));
+      const Tokens output =
+          DrawTokens(random_() % 5 == 0 ? 0 : random_() % 100);
+      SettleOutput(AcceptPrompt(prompt), output, RequestStatus::kFailed);
+      histories.push_back(JoinTokens(prompt, output));
+    }
+    return counts;
+  }
+
+  // Moves the end of all requests into the past.
+  void AgeRequests(const std::string& interval) {
+    ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+    ASSERT_OK(connection.ExecuteScript(
+        "UPDATE streams SET ended_at = ended_at - interval '" + interval +
+        "'"));
+  }
+
+  bool WaitForRowCount(int64_t row_count) {
+    return RunUntil([&] {
+      return QueryInteger("SELECT count(*) FROM prompt_prefixes") == row_count;
+    });
+  }
+
+  Gateway* gateway_ = nullptr;
+  std::mt19937 random_;
+};
+
+TEST_F(PromptPrefixTest, IndexFindsWhatAFullComparisonFinds) {
+  const std::vector<int> expected = RunConversations(Backend::kInMemory, 130);
+
+  EXPECT_EQ(RunConversations(Backend::kPostgres, 130), expected);
+  EXPECT_GT(std::ranges::max(expected), 300);
+}
+
+TEST_F(PromptPrefixTest, IndexFindsPrefixesAcrossBlocks) {
+  constexpr size_t kSize = 2 * 128 * kPrefixPageTokenCount - 100;
+  const std::vector<int> expected = RunConversations(Backend::kInMemory, kSize);
+
+  EXPECT_EQ(RunConversations(Backend::kPostgres, kSize), expected);
+  EXPECT_GT(std::ranges::max(expected), kSize + 100);
+}
+
+TEST_F(PromptPrefixTest, FindsPagesOfAnEarlierBlock) {
+  StartGateway(Backend::kPostgres);
+  Tokens prompt = DrawTokens(20'000);
+  SettleOutput(AcceptPrompt(prompt), {1});
+
+  for (const int position : {16'384, 8200, 8191, 100}) {
+    prompt[position] = 7;
+    EXPECT_EQ(CountPaidTokens(prompt), position / 64 * 64);
+  }
+}
+
+TEST_F(PromptPrefixTest, CountsOnlyRecordedDeliveries) {
+  StartGateway(Backend::kPostgres);
+  const Tokens prompt = DrawTokens(200);
+  const Tokens next_turn = JoinTokens(prompt, MakeTokens(50));
+  const Ownership ownership = AcceptPrompt(prompt);
+  EXPECT_EQ(CountPaidTokens(next_turn), 0);
+  EXPECT_TRUE(FindMatches(MakeQuery(next_turn)).at(0).renewal_age);
+
+  CommitCheckpoint(*gateway_, ownership, 10);
+  EXPECT_EQ(CountPaidTokens(next_turn), 209);
+
+  SettleOutput(ownership, MakeTokens(30));
+  EXPECT_EQ(CountPaidTokens(next_turn), 229);
+  EXPECT_FALSE(FindMatches(MakeQuery(next_turn)).at(0).renewal_age);
+}
+
+TEST_F(PromptPrefixTest, SpoolProvesAnOutputWhoseTokensWereNeverCommitted) {
+  StartGateway(Backend::kPostgres);
+  const Tokens prompt = DrawTokens(200);
+  const Ownership ownership = AcceptPrompt(prompt);
+  CommitCheckpoint(*gateway_, ownership, 10);
+  StartOutage();
+  gateway_->ledger->Checkpoint(ownership, MakeTokens(20));
+  gateway_->ledger->Checkpoint(ownership, MakeTokens(30));
+  gateway_->ledger.reset();
+  EndOutage();
+
+  gateway_ = &AddGateway();
+
+  Tokens next_turn = JoinTokens(prompt, MakeTokens(50));
+  EXPECT_EQ(CountPaidTokens(next_turn), 229);
+  next_turn[225] ^= 1;
+  EXPECT_EQ(CountPaidTokens(next_turn), 210);
+}
+
+TEST_F(PromptPrefixTest, OtherTenantsAndModelsShareNothing) {
+  StartGateway(Backend::kPostgres);
+  const PrefixQuery query = MakeQuery(DrawTokens(200));
+  SettleOutput(AcceptPrompt(query.prompt), {1});
+  PrefixQuery other_tenant = query;
+  ++other_tenant.tenant_id;
+  PrefixQuery other_model = query;
+  ++other_model.model_fingerprint;
+
+  EXPECT_EQ(CountPaidTokens(query), 200);
+  for (const PrefixQuery& other : {other_tenant, other_model}) {
+    EXPECT_EQ(CountPaidTokens(other), 0);
+    EXPECT_NE(ComputePrefixHashes(other.tenant_id, other.model_fingerprint,
+                                  other.prompt)
+                  .substr(6),
+              ComputePrefixHashes(query.tenant_id, query.model_fingerprint,
+                                  query.prompt)
+                  .substr(6));
+  }
+}
+
+TEST_F(PromptPrefixTest, ExpiresFiveMinutesAfterItsLastEnd) {
+  StartGateway(Backend::kPostgres);
+  const Tokens completed = DrawTokens(200);
+  const Tokens failed = DrawTokens(200);
+  SettleOutput(AcceptPrompt(completed), {1});
+  const Ownership ownership = AcceptPrompt(failed);
+  SettleOutput(ownership, {1}, RequestStatus::kFailed);
+
+  AgeRequests("4 min");
+  EXPECT_EQ(CountPaidTokens(completed), 200);
+  AgeRequests("61 s");
+  EXPECT_EQ(CountPaidTokens(completed), 0);
+  EXPECT_EQ(CountPaidTokens(failed), 0);
+  ASSERT_TRUE(WaitForRowCount(1));
+
+  SettleOutput(TakeOver(*gateway_, ownership.request_id).ownership.value(),
+               {1, 2}, RequestStatus::kFailed);
+  EXPECT_EQ(CountPaidTokens(JoinTokens(failed, {1, 2})), 201);
+  AgeRequests("1 hour");
+  EXPECT_TRUE(WaitForRowCount(0));
+}
+
+TEST_F(PromptPrefixTest, IsDeletedWithItsTenant) {
+  StartGateway(Backend::kPostgres);
+  SettleOutput(AcceptPrompt(DrawTokens(200)), {1});
+  ASSERT_TRUE(WaitForRowCount(1));
+
+  ASSERT_OK(Call<Tenant>(*gateway_, &Ledger::DeleteTenant,
+                         gateway_->ledger->tenants()->tenants().back().name));
+
+  EXPECT_TRUE(WaitForRowCount(0));
+}
+
+}  // namespace
+}  // namespace moeserve::in_memory

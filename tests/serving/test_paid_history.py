@@ -1,0 +1,131 @@
+"""A conversation pays once for each position, whatever the orchestrators still have."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.choices import join_choices
+from harness.expectations import assert_usage, count_expert_calls
+from harness.load import (NO_ADMISSION_LIMITS, freeze_processes, kill_processes, wait_for_record,
+                          wait_for_status)
+from harness.program import wait_until
+
+BODY = {"max_tokens": 40, "ignore_eos": True, "seed": 1, "return_token_ids": True}
+PROMPT = list(range(300, 500))
+MESSAGE = list(range(900, 916))
+NO_CACHE_FLAGS = [*NO_ADMISSION_LIMITS, "--prefix-cache-fraction=0"]
+# A token takes at least 24 ms, so a fault precedes the end of the output.
+SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.001"]
+
+
+def get_cached_count(response):
+    usage = response.parse_json()["usage"]
+    assert_usage(usage, 1)
+    return usage["prompt_tokens_details"]["cached_tokens"]
+
+
+def send_turn(client, prompt):
+    return client.complete({"prompt": prompt, "max_tokens": 1})
+
+
+def generate_reply(client, body):
+    return client.complete(BODY | body).parse_json()["choices"][0]["token_ids"]
+
+
+def wait_for_accept(client):
+    [record] = wait_until(lambda: client.get_json("/v1/requests")["data"], "the accept")
+    return record["id"]
+
+
+@pytest.mark.sanitizer
+def test_bills_need_no_prefix_cache(start_cluster):
+    cluster = start_cluster(gateways=2, orchestrator_flag=NO_CACHE_FLAGS)
+    reply = generate_reply(cluster.make_client(), {"prompt": PROMPT})
+    client = cluster.make_client(gateway=1)
+
+    def count_cached_tokens(prompt):
+        return get_cached_count(send_turn(client, prompt))
+
+    assert count_cached_tokens(PROMPT + reply + MESSAGE) == 239
+    assert count_cached_tokens(PROMPT + reply[:17] + [reply[17] ^ 1] + MESSAGE) == 217
+    assert count_cached_tokens(PROMPT[:-1] + MESSAGE) == 199  # Merged with the reply.
+    assert count_cached_tokens(PROMPT) == 199
+    assert count_cached_tokens(PROMPT[:128] + MESSAGE) == 128
+    assert get_cached_count(send_turn(cluster.create_tenant(), PROMPT + reply + MESSAGE)) == 0
+
+    for index, is_streamed in enumerate([False, True]):
+        body = BODY | {"prompt": [index + 10] * 100, "n": 3}
+        body["stop_token_ids"] = [cluster.run_reference([body | {"n": 1}])[0]["token_ids"][9]]
+        choices = (join_choices(client.open_stream(body).read_to_end().events) if is_streamed
+                   else client.complete(body).parse_json()["choices"])
+        assert len(choices[0]["token_ids"]) < len(choices[2]["token_ids"])
+        for choice in choices:
+            history = body["prompt"] + choice["token_ids"]
+            assert count_cached_tokens(history + MESSAGE) == len(history) - 1
+
+    for token, fields, expected_count in [(20, {"logprobs": 1}, 99), (21, {}, 0)]:
+        client.complete({"prompt": [token] * 100, "max_tokens": 0, "echo": True} | fields)
+        assert count_cached_tokens([token] * 100 + MESSAGE) == expected_count
+
+
+def test_free_replays_use_the_quota(start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_CACHE_FLAGS)
+    client = cluster.create_tenant(expert_calls_per_second=count_expert_calls(len(PROMPT), 0, 1))
+    wait_for_record(client, send_turn(client, PROMPT).parse_json()["id"], "completed")
+    body = {"prompt": PROMPT, "max_tokens": 1}
+    assert get_cached_count(wait_for_status(client, body, 200)) == 199
+
+    # Their bills alone would need over 190 requests per second to reach it.
+    wait_for_status(client, body, 429)
+
+
+def test_next_turn_of_an_open_stream_pays_for_none_of_it(start_cluster):
+    cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
+                            orchestrator_flag=NO_CACHE_FLAGS)
+
+    for token_count in (1, 10):
+        prompt = [token_count] * 100
+        stream = cluster.make_client().open_stream(BODY | {"prompt": prompt, "max_tokens": 3000})
+        history = prompt + stream.read_tokens(token_count).token_ids
+
+        response = send_turn(cluster.make_client(gateway=1), history + MESSAGE)
+
+        assert len(history) - 1 <= get_cached_count(response) <= len(history)
+        stream.close()
+
+
+def test_next_turn_is_refused_until_a_paused_gateway_commits_its_bill(start_cluster):
+    cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client(gateway=1)
+    [reference] = cluster.run_reference([BODY | {"prompt": PROMPT, "max_tokens": 500}])
+    stream = cluster.make_client().open_stream(BODY | {"prompt": PROMPT, "max_tokens": 3000})
+    history = PROMPT + stream.read_tokens(10).token_ids
+
+    with freeze_processes(cluster.get_pids("gateway")[:1]):
+        response = send_turn(client, PROMPT + reference["token_ids"] + MESSAGE)
+
+    assert response.parse_json(503)["error"]["retryable"]
+    assert get_cached_count(send_turn(client, history + MESSAGE)) >= len(history) - 1
+
+
+@pytest.mark.parametrize("is_gateway_killed", [False, True])
+def test_body_that_is_delivered_in_a_ledger_outage_is_paid_once(start_cluster, is_gateway_killed):
+    cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client(gateway=1)
+
+    with ThreadPoolExecutor() as executor:
+        reply = executor.submit(generate_reply, cluster.make_client(),
+                                {"prompt": PROMPT, "max_tokens": 80})
+        request_id = wait_for_accept(client)
+        with cluster.freeze_postgres():
+            body = {"prompt": PROMPT + reply.result() + MESSAGE, "max_tokens": 1}
+            response = executor.submit(wait_for_status, client, body, 200)
+            time.sleep(2.5)  # Longer than any wait for the prefix cache.
+            if is_gateway_killed:
+                kill_processes(cluster.get_pids("gateway")[:1])
+
+    assert get_cached_count(response.result()) == 279
+    assert wait_for_record(client, request_id, "completed")["usage"]["completion_tokens"] == 80
