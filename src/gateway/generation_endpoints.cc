@@ -292,7 +292,8 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   const uint64_t seed =
       SelectSeed(parsed, call.tenant.id, key, body_hash, context_);
   const int64_t created_time = GetUnixTime();
-  const auto runners = AddResponder(call, prompt_count, parsed.options.stream);
+  const auto runners = AddResponder(call, prompt_count, parsed.options.stream,
+                                    parsed.ignored_parameters);
   const PromptGroup group = MakePromptGroup(parsed);
   // The quota refunds cached tokens, but the ledger still stores them.
   const auto charge_cached_tokens = [this,
@@ -315,7 +316,7 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
     runners[index]->StartNew(
         std::move(content),
         {key.empty() || index == 0 ? key : fmt::format("{}\n{}", key, index),
-         body_hash},
+         body_hash, parsed.has_seed},
         pending.arrival_time);
   };
   context_.ledger.GroupCalls([&] {
@@ -395,22 +396,25 @@ void GenerationEndpoints::Refuse(const PendingRequest& pending,
 }
 
 std::vector<std::shared_ptr<RequestRunner>> GenerationEndpoints::AddResponder(
-    HttpCall& call, int runner_count, bool is_stream) {
+    HttpCall& call, int runner_count, bool is_stream,
+    const std::string& ignored_parameters) {
   std::vector<std::shared_ptr<RequestRunner>> runners(runner_count);
   for (auto& runner : runners) {
     runner = std::make_shared<RequestRunner>(context_, call.tenant);
     runner->set_key_id(ConvertKeyHashToId(call.key_hash));
   }
   GatewayMetrics& metrics = context_.metrics;
+  HttpHeaders headers = MakeQuotaHeaders(
+      call.tenant, context_.quotas.GetState(call.tenant.id, 0, Clock::now()),
+      GetBillingRates(context_.config).calls_per_output_token);
+  if (!ignored_parameters.empty())
+    headers.emplace_back("x-ignored-parameters", ignored_parameters);
   responders_.AddResponder(
       call.tenant.id,
       {.exchange = std::move(call.exchange),
        .runners = runners,
        .key_hash = std::move(call.key_hash),
-       .quota_headers = MakeQuotaHeaders(
-           call.tenant,
-           context_.quotas.GetState(call.tenant.id, 0, Clock::now()),
-           GetBillingRates(context_.config).calls_per_output_token),
+       .headers = std::move(headers),
        .on_refusal =
            std::bind_front(&GatewayMetrics::RecordRefusal, &metrics,
                            std::ref(metrics.GetTenantReport(call.tenant))),

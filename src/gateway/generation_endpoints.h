@@ -53,9 +53,9 @@ class GenerationEndpoints {
   void Refuse(const HttpCall& call, const AdmissionRequest& request,
               const HttpResponse& response);
   void Refuse(const PendingRequest& pending, const HttpResponse& response);
-  std::vector<std::shared_ptr<RequestRunner>> AddResponder(HttpCall& call,
-                                                           int runner_count,
-                                                           bool is_stream);
+  std::vector<std::shared_ptr<RequestRunner>> AddResponder(
+      HttpCall& call, int runner_count, bool is_stream,
+      const std::string& ignored_parameters = "");
 
   RequestContext& context_;
   BodyWorker& worker_;

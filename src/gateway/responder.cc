@@ -149,7 +149,7 @@ bool Responder::AreRequestsSettled() const {
 }
 
 HttpHeaders Responder::MakeHeaders() const {
-  HttpHeaders headers = setup_.quota_headers;
+  HttpHeaders headers = setup_.headers;
   const RequestRunner& runner = *runners().front();
   if (runner.is_recorded()) {
     const RequestContent& content = runner.content();

@@ -23,7 +23,7 @@ class Responder : private HttpExchange::Observer,
     // One for each prompt. The responder is created before they are started.
     std::vector<std::shared_ptr<RequestRunner>> runners;
     std::string key_hash;  // Of the caller's API key.
-    HttpHeaders quota_headers;
+    HttpHeaders headers;   // Of any response.
     // Runs for an error response to a request that the ledger does not hold.
     std::function<void(int http_status)> on_refusal;
     // Counts work that no quota pays for against the tenant.

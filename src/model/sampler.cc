@@ -70,11 +70,10 @@ void ApplyRepetitionPenalty(const ExtendedSamplingOptions& options,
 // Returns `logits` itself if nothing changes them.
 std::span<const float> AdjustLogits(std::span<const float> logits,
                                     const SamplingOptions& options,
+                                    std::span<const uint64_t> allowed_tokens,
                                     std::span<const TokenId> previous_tokens) {
   const LogitAdjustments& adjustments = options.adjustments;
   const ExtendedSamplingOptions& extended = options.extended;
-  std::span<const uint64_t> allowed_tokens;
-  if (options.filter) allowed_tokens = options.filter(previous_tokens);
   const bool must_continue =
       allowed_tokens.empty() &&
       std::ssize(previous_tokens) < extended.min_token_count;
@@ -183,17 +182,29 @@ SampledToken SampleToken(std::span<const float> logits,
   thread_local ScratchArray<uint32_t> scratch;
   const std::span weights(scratch.Reserve(logits.size()), logits.size());
   const TokenId first_token = FindMaxLogit(logits);
-  SampledToken result{.token = first_token};
-  const std::span<const float> adjusted_logits =
-      AdjustLogits(logits, options, previous_tokens);
-  if (adjusted_logits.data() != logits.data())
-    result.token = FindMaxLogit(adjusted_logits);
-  if (options.temperature > 0) {
-    result.token = DrawToken(adjusted_logits, result.token, options,
-                             previous_tokens.size(), weights);
+  const auto select_token = [&](std::span<const uint64_t> mask) {
+    const std::span<const float> adjusted_logits =
+        AdjustLogits(logits, options, mask, previous_tokens);
+    TokenId token = adjusted_logits.data() == logits.data()
+                        ? first_token
+                        : FindMaxLogit(adjusted_logits);
+    if (options.temperature > 0) {
+      token = DrawToken(adjusted_logits, token, options, previous_tokens.size(),
+                        weights);
+    }
+    // Logits that are not finite can select a padding token.
+    return std::min(token, vocabulary_size - 1);
+  };
+  const auto [mask, fallback_mask] =
+      options.filter ? options.filter(previous_tokens) : AllowedTokens();
+  SampledToken result;
+  if (fallback_mask.empty()) {
+    result.token = select_token(mask);
+  } else {
+    result.token = select_token({});
+    if ((mask[result.token / 64] >> result.token % 64 & 1) == 0)
+      result.token = select_token(fallback_mask);
   }
-  // Logits that are not finite can select a padding token.
-  result.token = std::min(result.token, vocabulary_size - 1);
   if (options.top_logprob_count) {
     SetLogprobs(logits, vocabulary_size, logits[first_token],
                 *options.top_logprob_count, weights, result);

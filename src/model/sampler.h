@@ -42,10 +42,18 @@ struct ExtendedSamplingOptions {
   std::vector<TokenId> end_tokens;
 };
 
-// Returns a bit for each token, set if it may follow `output`, or an empty span
-// if all may. It serves one output, on one thread at a time.
+struct AllowedTokens {
+  // A bit for each token, set if it is allowed. Empty if all are.
+  std::span<const uint64_t> mask;
+  // Unless this subset is empty, a token is first drawn from all tokens. If
+  // `mask` lacks it, another is drawn from the subset.
+  std::span<const uint64_t> fallback_mask;
+};
+
+// Returns the tokens that may follow `output`. It serves one output, on one
+// thread at a time.
 using TokenFilter =
-    std::function<std::span<const uint64_t>(std::span<const TokenId> output)>;
+    std::function<AllowedTokens(std::span<const TokenId> output)>;
 
 struct SamplingOptions {
   float temperature = 1;  // 0 selects the largest logit.

@@ -12,6 +12,7 @@
 #include "model/kernels/instruction_set_testing.h"
 #include "model/kernels/portable_math.h"
 #include "model/kernels/random.h"
+#include "model/kernels/sampling.h"
 #include "model/kernels/scalar_kernels_testing.h"
 
 namespace moeserve {
@@ -170,6 +171,20 @@ TEST(SamplerTest, AdjustsTheTokenButNotItsLogprob) {
       sample_token({.biases = {{-1, 9}, {2, 4}, {3, 9}, {1000000, 9}}}, {});
   EXPECT_EQ(biased.token, 2);
   EXPECT_EQ(biased.logprob, sample_token({}, {}).top_logprobs[2].logprob);
+}
+
+TEST(SamplerTest, UnmaskedTokenDecidesWhetherTheFallbackApplies) {
+  const auto sample_token = [](const std::vector<float>& logits) {
+    static constexpr uint64_t kMask[kSamplingBlockSize / 64] = {0b110};
+    static constexpr uint64_t kFallbackMask[kSamplingBlockSize / 64] = {0b100};
+    const auto filter = [](auto) {
+      return AllowedTokens{kMask, kFallbackMask};
+    };
+    return SampleToken(logits, {.temperature = 0, .filter = filter}, {}).token;
+  };
+
+  EXPECT_EQ(sample_token({2, 3, 1}), 1);
+  EXPECT_EQ(sample_token({3, 2, 1}), 2);
 }
 
 TEST(SamplerTest, ReturnsTokenInRangeForLogitsThatAreNotFinite) {

@@ -36,6 +36,11 @@ SCHEMAS = {
             ("a", 3, {"type": "integer", "minimum": 9, "maximum": 11}),
             ("b", 4, {"type": "string", "maxLength": 1}), ("c", 2, {"enum": ["x", "xy", 1]}),
             ("d", 1, {"type": "string", "pattern": "^[ab]$"}), ("e", 3, {"type": "string"})]}),
+    "maps": make_object_schema(
+        a={"type": "object", "patternProperties": {"^[ab]$": {"type": "null"}},
+           "additionalProperties": False, "minProperties": 2},
+        b={"type": "object", "propertyNames": {"maxLength": 1}, "minProperties": 9,
+           "maxProperties": 10, "additionalProperties": {"anyOf": [{"not": {}}, {"const": 1}]}}),
     "beyond_strict": {"type": "object", "properties": {
         "pair": {"type": "array", "prefixItems": [{"type": "boolean"}, {}], "maxItems": 2},
         "map": {"additionalProperties": {"type": "integer"}},
@@ -55,8 +60,8 @@ def test_output_ends_by_default_and_is_valid(cluster, client, name):
               for seed, temperature in enumerate([0, 0.7, 1, 1, 1, 2, 2, 2])]
 
     checker = jsonschema.FormatChecker(["date", "email", "ipv4", "ipv6", "uuid"])
-    checker.checks("time")(lambda text: datetime.time.fromisoformat(text).tzinfo)
-    checker.checks("date-time")(lambda text: datetime.datetime.fromisoformat(text).tzinfo)
+    checker.checks("time")(lambda text: datetime.time.fromisoformat(text.upper()).tzinfo)
+    checker.checks("date-time")(lambda text: datetime.datetime.fromisoformat(text.upper()).tzinfo)
 
     references = cluster.run_reference(bodies)
 
@@ -110,6 +115,26 @@ def test_no_parameter_makes_the_output_invalid(client):
         jsonschema.validate(json.loads(get_content(client.complete(BODY | fields))), PERSON_SCHEMA)
 
 
+def test_number_of_a_schema_is_parsed_exactly(client):
+    values = [1.380649e-23, 0.9500000000000001, 44.623101724366556]
+
+    response = client.complete(CHAT | make_format_fields({"const": values}))
+
+    assert json.loads(get_content(response)) == values
+
+
+def test_header_names_what_is_ignored(client):
+    schema = {"type": "string", "maxLenght": 1, "a,\r\né": 1}
+    fields = {"service_tier": "flex", "stop": "a", "min_tokens": 1, "response_format": {
+        "type": "json_schema", "json_schema": {"name": "a", "schema": schema}}}
+
+    assert client.complete(CHAT | fields).headers["x-ignored-parameters"].split(", ") == [
+        "service_tier", "stop", "min_tokens",
+        "response_format.json_schema.schema#/a%2C%0D%0A%C3%A9",
+        "response_format.json_schema.schema#/maxLenght"]
+    assert "x-ignored-parameters" not in client.complete(BODY | {"service_tier": "auto"}).headers
+
+
 def test_truncated_output_is_a_prefix_that_ends_with_length(client):
     choice, = client.complete(BODY | {"max_tokens": 6}).parse_json()["choices"]
 
@@ -119,7 +144,7 @@ def test_truncated_output_is_a_prefix_that_ends_with_length(client):
 
 @pytest.mark.parametrize("schema, text", [
     ({"$ref": "#/$defs/missing"}, '"$ref"'), ({"pattern": "[a"}, '"pattern"'),
-    (make_object_schema(a={"not": {}}), '#/properties/a, the keyword "not"'),
+    (make_object_schema(a={"not": {"const": 1}}), '#/properties/a, the keyword "not"'),
     ({"description": "a" * 300_000}, "262144 bytes"), ("object", "must be an object")],
     ids=["reference", "pattern", "keyword", "size", "type"])
 def test_bad_schema_is_refused_and_not_billed(cluster, schema, text):

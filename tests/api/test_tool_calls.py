@@ -75,6 +75,14 @@ def test_auto_may_answer_and_none_hides_the_tools(client):
     jsonschema.validate(json.loads(answer["message"]["content"]), PERSON_SCHEMA)
 
 
+def test_format_does_not_turn_a_less_likely_call_into_a_certain_one(client):
+    body = CHAT | make_format_fields(PERSON_SCHEMA) | {"temperature": 0}
+
+    for word_bias, finish_reason in [(100, "stop"), (0, "tool_calls")]:
+        biases = {str(TOOL_CALL_MARKER): 60, "900": word_bias}
+        assert get_choice(client, body | {"logit_bias": biases})["finish_reason"] == finish_reason
+
+
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("fields", [PARALLEL, TEXT_THEN_CALL], ids=["parallel", "after_text"])
 def test_body_stream_and_resume_have_the_calls_of_the_reference(cluster, client, fields):

@@ -7,13 +7,14 @@ import pytest
 
 from harness.checkpoints import (MESSAGE_END, import_checkpoint, make_config, spell_tokens,
                                  write_checkpoint)
-from harness.constraints import join_tool_calls, make_object_schema, make_tool
+from harness.constraints import join_tool_calls, make_format_fields, make_object_schema, make_tool
 from harness.program import run_moeserve
 
 SCHEMA = make_object_schema(a={"enum": ["<c>", 'x"}']})
 TOOLS = [make_tool({"name": "add", "parameters": SCHEMA})]
 QUESTION = {"role": "user", "content": "Add."}
-TOOL_FORMAT = {"layout": "messages", "default_system": "Call.", "markers": ["<|im_start|>", "<c>"],
+TOOL_FORMAT = {"layout": "messages", "default_system": "Call.",
+               "markers": ["<|im_start|>", "<c>", "<f>"],
                "list": ["L:", "<|im_end|>"], "result": ["R:", "<|im_end|>"],
                "calls": ["[", "(", "), ", ")]"]}
 
@@ -68,7 +69,7 @@ def test_text_marker_starts_calls_only_where_the_grammar_allows_them(tmp_path, s
         "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))  # The biases decide.
     cluster = start_cluster(model_dir=import_checkpoint(checkpoint, write_format(tmp_path)))
 
-    choice = get_streamed_choice(cluster, force_text("x<c>"))
+    choice = get_streamed_choice(cluster, force_text("x<c>["))
     assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", "x")
     arguments = choice["message"]["tool_calls"][0]["function"]["arguments"]
     assert spell_prompt(cluster.make_client(), choice["message"]) == (
@@ -76,12 +77,20 @@ def test_text_marker_starts_calls_only_where_the_grammar_allows_them(tmp_path, s
         '            "name": "add"\n        }\n    }\n]<|im_end|>user:Add.<|im_end|>'
         f"assistant:x<c>[add({arguments})]<|im_end|>R:3<|im_end|>assistant:")
 
-    for text in ("<cx>", "x<c"):
+    for text in ("<cx>", "x<c", "<c> a"):
         choice = get_streamed_choice(cluster, force_text(text) | {"max_tokens": len(text)})
         assert choice["message"]["content"] == text and "tool_calls" not in choice["message"]
-    choice = get_streamed_choice(cluster, force_text('"') | {"response_format": {
+    choice = get_streamed_choice(cluster, force_text('"<c>[') | {"response_format": {
         "type": "json_schema", "json_schema": {"name": "a", "schema": {"const": "<c>["}}}})
     assert (choice["finish_reason"], choice["message"]["content"]) == ("stop", '"<c>["')
+    for text in ("<c>[", "<f>["):
+        choice = get_streamed_choice(cluster, force_text(text) | {"stop": ["<", ">"]})
+        assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", None)
+    # With a format, only a call that the model writes without a mask is made.
+    for text, content in [("<c>[", None), ("x<c>[", "[7]"), ("<x>[", "[7]"), ("<c>x[", "[7]")]:
+        choice = get_streamed_choice(cluster, force_text(text) | make_format_fields({"const": [7]}))
+        assert bool(choice["message"].get("tool_calls")) == (content is None)
+        assert content is None or json.loads(choice["message"]["content"]) == [7]
     for token in (ord("<"), MESSAGE_END - 1):  # Either marker.
         choice = get_streamed_choice(cluster, {
             "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {token: 100}})
@@ -93,6 +102,12 @@ def test_qwen3_format_makes_parallel_calls_and_renders_them(tmp_path, start_clus
 
     choices = [get_streamed_choice(cluster, {"tool_choice": "required", "seed": seed,
                                              "max_tokens": 900}) for seed in range(4)]
+    # The arguments of the only tool may precede its name.
+    choice = get_streamed_choice(cluster, {
+        "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {ord("a"): 100},
+        "return_token_ids": True})
+    assert choice["message"]["tool_calls"][0]["function"]["name"] == "add"
+    assert spell_tokens(choice["token_ids"]).startswith('<tool_call>\n{"arguments": {')
 
     message = max((choice["message"] for choice in choices),
                   key=lambda message: len(message["tool_calls"]))

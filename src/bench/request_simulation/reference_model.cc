@@ -32,7 +32,7 @@ std::vector<TokenId> GenerateConstrainedOutput(const GenerationRequest& request,
   std::vector<TokenId> output;
   while (std::ssize(output) < request.max_tokens &&
          (output.empty() || output.back() != kEosToken)) {
-    const std::span<const uint64_t> mask = filter(output);
+    const std::span<const uint64_t> mask = filter(output).mask;
     TokenId token = random() % kGeneratedVocabularySize;
     while ((mask[token / 64] >> token % 64 & 1) == 0 ||
            !std::ranges::all_of(GetTokenizer().GetBytes(token), is_ascii)) {

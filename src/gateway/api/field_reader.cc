@@ -7,6 +7,7 @@
 #include "boost/json.hpp"
 #include "fmt/format.h"
 #include "gateway/api/error.h"
+#include "gateway/api/exact_json_parser.h"
 
 namespace moeserve {
 namespace {
@@ -122,11 +123,7 @@ absl::Status CheckIsNeutral(std::string_view name, const std::string& path,
 absl::StatusOr<json::object> ParseJsonBody(std::string_view body) {
   // Windows editors start files with a byte order mark.
   if (body.starts_with("\xef\xbb\xbf")) body.remove_prefix(3);
-  json::parse_options options;
-  options.max_depth = kMaxJsonDepth;
-  json::error_code error;
-  json::parser parser({}, options);
-  const size_t error_offset = parser.write(body, error);
+  auto [value, error, error_offset] = ParseJsonExactly(body, kMaxJsonDepth);
   if (error) {
     return MakeParameterError(
         "",
@@ -136,7 +133,6 @@ absl::StatusOr<json::object> ParseJsonBody(std::string_view body) {
                     body.substr(error_offset, kMaxQuotedValueSize)),
         "invalid_json");
   }
-  json::value value = parser.release();
   if (!value.is_object()) {
     return MakeParameterError(
         "", "the request body must be a JSON object; got " + QuoteValue(value),

@@ -25,6 +25,7 @@ constexpr int kDefaultCompletionMaxTokens = 16;
 constexpr int kMaxInt = std::numeric_limits<int>::max();
 // A lower temperature selects the largest logit; dividing by it could overflow.
 constexpr double kMinTemperature = 1e-5;
+constexpr size_t kMaxLocationSize = 120;  // Proxies limit the size of headers.
 
 absl::StatusOr<ResponseOptions> ReadResponseOptions(FieldReader& fields,
                                                     RequestKind kind) {
@@ -112,7 +113,6 @@ absl::StatusOr<LogitAdjustments> ReadLogitAdjustments(FieldReader& fields,
           json::string(key));
     }
     if (value.is_null()) continue;
-    // Boost.JSON parses 0e999 as NaN, which fails every comparison.
     if (!value.is_number() ||
         !(std::abs(value.to_number<double>()) <= kMaxLogitBias)) {
       return MakeValueError("logit_bias",
@@ -202,6 +202,33 @@ absl::Status ReadExtendedOptions(FieldReader& fields,
     if (tokenizer.IsEndOfSequence(token)) options.end_tokens.push_back(token);
   }
   return absl::OkStatus();
+}
+
+// Returns ParsedRequest::ignored_parameters.
+std::string ListIgnoredParameters(FieldReader& fields,
+                                  const GenerationRequest& request) {
+  std::vector<std::string> names;
+  const json::value* tier = fields.Find("service_tier");
+  if (tier != nullptr && *tier != "auto" && *tier != "default")
+    names.emplace_back("service_tier");
+  if (request.grammar && !request.grammar->message().has_free_text()) {
+    if (!request.stop_strings.empty()) names.emplace_back("stop");
+    if (!request.stop_tokens.empty()) names.emplace_back("stop_token_ids");
+    if (request.sampling.extended.min_token_count > 0)
+      names.emplace_back("min_tokens");
+    if (request.ignore_eos) names.emplace_back("ignore_eos");
+  }
+  if (request.grammar) {
+    for (const std::string& location : request.grammar->ignored_keywords()) {
+      std::string& name = names.emplace_back();
+      for (const unsigned char byte : location.substr(0, kMaxLocationSize)) {
+        name += byte > ' ' && byte <= '~' && byte != ',' && byte != '%'
+                    ? std::string(1, byte)
+                    : fmt::format("%{:02X}", byte);
+      }
+    }
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
 }
 
 // Tokenizes prompts and checks that they fit the context.
@@ -379,6 +406,7 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
                      get_grammar ? get_grammar(specification)
                                  : CompileGrammar(specification, tokenizer));
   }
+  parsed.ignored_parameters = ListIgnoredParameters(fields, common);
 
   for (Prompt& prompt : prompts) {
     const int available_count = config.context_length - prompt.size();

@@ -36,6 +36,9 @@ struct ParsedRequest {
   // Stop conditions and tools exclude that: the tokens alone then give no text.
   bool should_retain_output = false;
   std::string echoed_fields;  // For ResponseHeader.
+  // The valid parameters and schema keywords that cannot have their effect, as
+  // the value of a header. Empty if there are none.
+  std::string ignored_parameters;
 };
 
 // Validates a JSON body and tokenizes its prompts. Pass errors to ToApiError().

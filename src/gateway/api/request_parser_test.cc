@@ -182,8 +182,8 @@ TEST(RequestParserTest, UnknownModelIsNotFoundWithValidJson) {
       "model_not_found");
 }
 
-TEST(RequestParserTest, RefusesLogitBiasThatParsesAsNan) {
-  EXPECT_EQ(GetError(R"({"prompt": "a", "logit_bias": {"9": 0e999}})").param,
+TEST(RequestParserTest, RefusesLogitBiasThatIsNotFinite) {
+  EXPECT_EQ(GetError(R"({"prompt": "a", "logit_bias": {"9": 1e999}})").param,
             "logit_bias");
 }
 

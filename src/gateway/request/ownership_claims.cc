@@ -6,6 +6,7 @@
 #include "gateway/request/ownership_errors.h"
 #include "gateway/request/ownership_machine.h"
 #include "gateway/request_errors.h"
+#include "model/grammar/grammar.h"
 
 namespace moeserve::ownership {
 namespace {
@@ -22,6 +23,22 @@ RequestContent RestoreContentFromRepeat(const RequestRecord& record,
   repeat.header.created = record.created_time;
   repeat.generation.sampling.seed = record.seed;
   return repeat;
+}
+
+// A body hash covers the compiled grammar, so an earlier version of the grammar
+// changes it. Such a record is compared by everything else.
+bool DiffersOnlyInGrammarVersion(const RequestRecord& record,
+                                 RequestContent repeat, bool has_seed,
+                                 const ModelConfig& config) {
+  if (!record.has_content || !repeat.generation.grammar) return false;
+  const absl::StatusOr<RequestContent> stored = RestoreContent(record, config);
+  if (!stored.ok() || !stored->generation.grammar ||
+      stored->generation.grammar->message().version() == kGrammarVersion) {
+    return false;
+  }
+  repeat.generation.grammar = stored->generation.grammar;
+  if (!has_seed) repeat.generation.sampling.seed = record.seed;
+  return SerializePayload(repeat) == SerializePayload(*stored);
 }
 
 }  // namespace
@@ -67,8 +84,11 @@ void OwnershipMachine::HandleLookup(
 // Everything that can be refused without a replay is refused here, where it
 // ends no other connection.
 void OwnershipMachine::PrepareTakeover(const RequestRecord& record) {
-  if (is_keyed() && record.body_hash != idempotency_key_.body_hash)
+  if (is_keyed() && record.body_hash != idempotency_key_.body_hash &&
+      !DiffersOnlyInGrammarVersion(record, content_, idempotency_key_.has_seed,
+                                   config_)) {
     return Fail(MakeReusedKeyError(record.id));
+  }
   if (!CheckRecord(record)) return;
   is_expired_ = !record.has_content;
   absl::StatusOr<RequestContent> content =

@@ -15,6 +15,7 @@ namespace moeserve {
 struct IdempotencyKey {
   std::string key;  // Empty means none.
   std::string body_hash;
+  bool has_seed = false;  // In the body.
 };
 
 // The inputs of OwnershipMachine.

@@ -33,6 +33,32 @@ bool IsValidAutomaton(const wire::CharacterAutomaton& automaton) {
          });
 }
 
+bool IsValidRange(const wire::DecimalRange& range) {
+  constexpr int kMaxExponent = 10'000;
+  const auto is_exponent = [](int exponent) {
+    return exponent >= -kMaxExponent && exponent <= kMaxExponent;
+  };
+  return is_exponent(range.minimum().exponent()) &&
+         is_exponent(range.maximum().exponent()) &&
+         is_exponent(range.step().exponent()) &&
+         is_exponent(range.max_exponent()) &&
+         (!range.has_step() || range.step().significand() > 0);
+}
+
+bool AreValidMembers(const Node& node, const wire::Grammar& grammar) {
+  const int key_count = node.literals_size();
+  const int child_count = node.children_size();
+  if (child_count < key_count || (child_count - key_count) % 2 != 0)
+    return false;
+  for (int index = key_count; index < child_count; index += 2) {
+    if (grammar.nodes(node.children(index)).kind() != Node::STRING)
+      return false;
+  }
+  return std::ranges::all_of(node.required_keys(), [&](int index) {
+    return index >= 0 && index < key_count;
+  });
+}
+
 bool IsValidNode(const Node& node, const wire::Grammar& grammar) {
   const auto is_node = [&](int index) {
     return index >= 0 && index < grammar.nodes_size();
@@ -43,22 +69,31 @@ bool IsValidNode(const Node& node, const wire::Grammar& grammar) {
   }
   const bool has_counts = node.minimum() >= 0 && node.maximum() < kInfiniteCost;
   const auto& literals = node.literals();
+  const bool is_sorted =
+      std::adjacent_find(literals.begin(), literals.end(),
+                         std::greater_equal<>()) == literals.end();
   switch (node.kind()) {
     case Node::RETURN:
+    case Node::SPACE:
       return true;
+    case Node::NAMES:
+      return !literals.empty() && is_sorted;
+    case Node::DECIMAL:
+      return IsValidRange(node.range());
+    case Node::MEMBERS:
+      return has_counts && is_sorted && AreValidMembers(node, grammar);
     case Node::CHOICE:
       return node.children_size() > 0;
     case Node::REPEAT:
       return has_counts && node.children_size() == (node.maximum() > 1 ? 2 : 1);
     case Node::LITERALS:
-      return !literals.empty() && !literals[0].empty() &&
-             std::adjacent_find(literals.begin(), literals.end(),
-                                std::greater_equal<>()) == literals.end();
+      return !literals.empty() && !literals[0].empty() && is_sorted;
     case Node::SET: {
       if (!has_counts || node.children_size() != 1) return false;
       const Node& item = grammar.nodes(node.children(0));
       return item.kind() == Node::LITERALS || item.kind() == Node::STRING ||
-             (item.kind() == Node::NUMBER && item.scale() == 0);
+             (item.kind() == Node::NUMBER && item.scale() == 0) ||
+             (item.kind() == Node::DECIMAL && item.range().is_canonical());
     }
     case Node::TOKEN:
       return node.token() >= 0;
@@ -90,6 +125,8 @@ absl::StatusOr<int> CountAlternatives(const wire::Grammar& grammar, int index,
   if (node.kind() == Node::REPEAT) {
     successors.resize(1);
     if (node.minimum() == 0) successors.push_back(node.next());
+  } else if (node.kind() == Node::SPACE) {
+    successors = {node.next()};
   } else if (node.kind() != Node::CHOICE) {
     return counts[index] = 1;
   }
@@ -104,10 +141,28 @@ absl::StatusOr<int> CountAlternatives(const wire::Grammar& grammar, int index,
   if (count == 0 || count > kMaxAlternativeCount) {
     return absl::InvalidArgumentError(fmt::format(
         "exceeds the limit of {} alternatives at one position (branches of "
-        "anyOf, or consecutive optional properties)",
+        "anyOf)",
         kMaxAlternativeCount));
   }
   return counts[index] = count;
+}
+
+int64_t ComputeMembersCost(const Node& node,
+                           const std::vector<int64_t>& costs) {
+  if (node.is_array()) return 1 + node.minimum();
+  int64_t cost = 1;
+  for (const int index : node.required_keys())
+    cost += std::ssize(node.literals(index)) + costs[node.children(index)];
+  const int64_t other_count = node.minimum() - node.required_keys_size();
+  if (other_count <= 0) return cost;
+  int64_t min_value_cost = kInfiniteCost;
+  for (int index = 0; index < node.children_size(); ++index) {
+    const int child = node.children(index);
+    const int offset = index - node.literals_size();
+    if (offset < 0 ? child != 0 : offset % 2 == 1)
+      min_value_cost = std::min(min_value_cost, costs[child]);
+  }
+  return cost + other_count * min_value_cost;
 }
 
 int64_t ComputeClosingCost(const Node& node,
@@ -123,6 +178,13 @@ int64_t ComputeClosingCost(const Node& node,
     case Node::REPEAT:
       cost = node.minimum() * costs[node.children(0)];
       break;
+    case Node::SPACE:
+      cost = 0;
+      break;
+    case Node::MEMBERS:
+      cost = ComputeMembersCost(node, costs);
+      break;
+    case Node::NAMES:
     case Node::LITERALS:
       for (const std::string& literal : node.literals())
         cost = std::min(cost, std::ssize(literal));
@@ -136,7 +198,7 @@ int64_t ComputeClosingCost(const Node& node,
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const Grammar>> Grammar::Create(
-    wire::Grammar message) {
+    wire::Grammar message, std::vector<std::string> ignored_keywords) {
   const auto grammar = std::make_shared<Grammar>();
   grammar->bytes_ = message.SerializeAsString();
   if (grammar->bytes_.size() > kMaxGrammarSize) {
@@ -145,7 +207,10 @@ absl::StatusOr<std::shared_ptr<const Grammar>> Grammar::Create(
                     kMaxGrammarSize, grammar->bytes_.size()));
   }
   const int node_count = message.nodes_size();
-  if (message.root() < 0 || message.root() >= node_count ||
+  if (message.version() > kGrammarVersion || message.content_root() < 0 ||
+      message.content_root() >= node_count ||
+      message.text_marker_size() > message.tool_call_opening().size() ||
+      message.root() < 0 || message.root() >= node_count ||
       !std::ranges::all_of(message.automata(), IsValidAutomaton) ||
       !std::ranges::all_of(message.nodes(), [&](const Node& node) {
         return IsValidNode(node, message);
@@ -171,6 +236,7 @@ absl::StatusOr<std::shared_ptr<const Grammar>> Grammar::Create(
         "has no finite value: a $ref requires itself, or minItems is too high");
   }
   grammar->message_ = std::move(message);
+  grammar->ignored_keywords_ = std::move(ignored_keywords);
   return grammar;
 }
 

@@ -11,8 +11,10 @@
 
 namespace moeserve {
 
+inline constexpr int kGrammarVersion = 1;
 inline constexpr size_t kMaxGrammarSize = 512 << 10;  // Serialized bytes.
 inline constexpr int kMaxAlternativeCount = 256;
+inline constexpr size_t kMaxIgnoredKeywordCount = 8;
 // The limit of a NUMBER node's values and of 10^scale.
 inline constexpr int64_t kMaxScaledNumber = 1'000'000'000'000'000'000;
 inline constexpr int kMaxNumberScale = 18;
@@ -23,7 +25,7 @@ class Grammar {
   // Returns InvalidArgument, with a message that continues "the schema", if
   // `message` is malformed, exceeds a limit or has a part that cannot end.
   static absl::StatusOr<std::shared_ptr<const Grammar>> Create(
-      wire::Grammar message);
+      wire::Grammar message, std::vector<std::string> ignored_keywords = {});
 
   // The inverse of bytes(). Recent results are shared. Thread-safe.
   static absl::StatusOr<std::shared_ptr<const Grammar>> Parse(
@@ -33,6 +35,10 @@ class Grammar {
   const std::string& bytes() const { return bytes_; }
   bool has_tool_calls() const {
     return message_.has_tool_call_marker() || message_.text_marker_size() > 0;
+  }
+  // The locations of unknown schema keywords. They are not serialized.
+  const std::vector<std::string>& ignored_keywords() const {
+    return ignored_keywords_;
   }
   size_t EstimateMemorySize() const;
 
@@ -44,6 +50,7 @@ class Grammar {
   wire::Grammar message_;
   std::string bytes_;
   std::vector<int64_t> closing_costs_;
+  std::vector<std::string> ignored_keywords_;
 };
 
 }  // namespace moeserve

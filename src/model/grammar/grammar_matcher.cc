@@ -1,6 +1,7 @@
 #include "model/grammar/grammar_matcher.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <map>
 #include <utility>
@@ -19,6 +20,20 @@ constexpr int kMaxVisitCount = 8 * kMaxAlternativeCount;
 // With more live frames, the output starts closing.
 constexpr size_t kMaxFrameCount = 4096;
 
+// Removes each token of `mask` that is in `candidates` and satisfies
+// `predicate`.
+void RemoveTokensIf(const TokenMask& candidates,
+                    absl::FunctionRef<bool(TokenId)> predicate,
+                    TokenMask& mask) {
+  for (size_t word = 0; word < mask.size(); ++word) {
+    for (uint64_t bits = candidates[word] & mask[word]; bits != 0;
+         bits &= bits - 1) {
+      const int bit = std::countr_zero(bits);
+      if (predicate(word * 64 + bit)) mask[word] &= ~(uint64_t{1} << bit);
+    }
+  }
+}
+
 void UniteMasks(const TokenMask& source, TokenMask& target) {
   std::ranges::transform(source, target, target.begin(), std::bit_or());
 }
@@ -31,9 +46,9 @@ void GrammarMatcher::BranchSet::Clear() {
   last_automaton = -1;
 }
 
-void GrammarMatcher::BranchSet::AddBranch(const Branch& branch, int automaton) {
+void GrammarMatcher::BranchSet::AddBranch(Branch branch, int automaton) {
   if (cost >= kMaxBranchCost) return;
-  branches.push_back(branch);
+  branches.push_back(std::move(branch));
   const bool is_new_pattern =
       automaton >= 0 && std::exchange(last_automaton, automaton) != automaton;
   cost += is_new_pattern ? kPatternBranchCost : 1;
@@ -41,12 +56,21 @@ void GrammarMatcher::BranchSet::AddBranch(const Branch& branch, int automaton) {
 
 GrammarMatcher::GrammarMatcher(std::shared_ptr<const Grammar> grammar,
                                const TokenIndex& index)
+    : GrammarMatcher(grammar, index, grammar->message().root()) {}
+
+GrammarMatcher::GrammarMatcher(std::shared_ptr<const Grammar> grammar,
+                               const TokenIndex& index, int root)
     : grammar_(std::move(grammar)),
       index_(index),
       marker_finder_(grammar_->message()),
-      is_in_free_text_(grammar_->message().has_free_text()) {
+      is_in_free_text_(grammar_->message().has_free_text()),
+      is_undecided_(grammar_->message().has_content_root()) {
+  StartAtNode(root);
+}
+
+void GrammarMatcher::StartAtNode(int root) {
   StartStep(current_);
-  EnterNode(grammar_->message().root(), -1, 0, current_);
+  EnterNode(root, -1, 0, current_);
   current_.frame_count = frames_.size();
 }
 
@@ -80,10 +104,23 @@ std::span<const uint64_t> GrammarMatcher::ComputeMask(
   return mask;
 }
 
-const wire::CharacterAutomaton* GrammarMatcher::FindAutomaton(
-    const NodeMessage& node) const {
-  return node.has_automaton() ? &grammar_->message().automata(node.automaton())
-                              : nullptr;
+AllowedTokens GrammarMatcher::ComputeAllowedTokens(
+    std::span<const TokenId> output) {
+  const std::span<const uint64_t> mask = ComputeMask(output);
+  if (!is_undecided_) return {mask};
+  undecided_mask_.assign(mask.begin(), mask.end());
+  const std::span<const uint64_t> content_mask =
+      GrammarMatcher(grammar_, index_, grammar_->message().content_root())
+          .ComputeMask({});
+  content_mask_.assign(content_mask.begin(), content_mask.end());
+  const auto continues_marker = [this](TokenId token) {
+    TextMarkerFinder finder = marker_finder_;
+    finder.ConsumeBytes(index_.GetBytes(token));
+    return !finder.match().empty();
+  };
+  if (!output.empty())
+    RemoveTokensIf(content_mask_, continues_marker, content_mask_);
+  return {undecided_mask_, content_mask_};
 }
 
 std::pair<const NodeMessage*, const StringState*> GrammarMatcher::FindString(
@@ -91,6 +128,8 @@ std::pair<const NodeMessage*, const StringState*> GrammarMatcher::FindString(
   if (const auto* set = std::get_if<SetPointer>(&branch.state))
     return {&(*set)->item(),
             (*set)->FindUnrestrictedString(index_.max_token_size())};
+  if (const auto* member = std::get_if<MemberState>(&branch.state))
+    return member->FindUndeclaredKey();
   return {&GetNode(branch.node), std::get_if<StringState>(&branch.state)};
 }
 
@@ -103,6 +142,13 @@ void GrammarMatcher::ConsumeToken(TokenId token) {
     bytes = marker_finder_.match();
   }
   is_in_free_text_ = false;
+  if (is_undecided_) {
+    const bool has_partial_marker = !marker_finder_.match().empty();
+    is_undecided_ =
+        !marker_finder_.ConsumeBytes(bytes) && !marker_finder_.match().empty();
+    if (has_partial_marker && marker_finder_.match().empty())
+      StartAtNode(message.content_root());
+  }
   thread_local BranchSet next;
   const auto consume_symbol = [&](Symbol symbol) {
     ConsumeSymbol(current_, symbol, next);
@@ -152,6 +198,7 @@ void GrammarMatcher::ConsumeSymbol(const BranchSet& from, Symbol symbol,
                                    BranchSet& to) {
   StartStep(to);
   frames_.resize(from.frame_count);  // Drops those of other continuations.
+  const wire::Grammar& message = grammar_->message();
   for (Branch branch : from.branches) {
     const NodeMessage& node = GetNode(branch.node);
     const auto leave_node = [&] {
@@ -164,11 +211,26 @@ void GrammarMatcher::ConsumeSymbol(const BranchSet& from, Symbol symbol,
       }
     } else if (std::holds_alternative<LiteralState>(branch.state)) {
       ConsumeLiteralByte(branch, symbol, to);
-    } else if (std::holds_alternative<SpaceState>(branch.state)) {
+    } else if (std::holds_alternative<MemberState>(branch.state)) {
+      ConsumeMemberByte(std::move(branch), symbol, to);
+    } else if (std::holds_alternative<SingleSpaceState>(branch.state)) {
       if (symbol == ' ') leave_node();
+    } else if (auto* space = std::get_if<SpaceState>(&branch.state)) {
+      if (!space->ConsumeByte(message, symbol)) continue;
+      leave_node();
+      to.AddBranch(branch);
+    } else if (auto* name = std::get_if<NameState>(&branch.state)) {
+      const auto result =
+          name->ConsumeByte(message, node, symbol, [](int) { return true; });
+      if (result == StringState::Result::kClosed) leave_node();
+      if (result == StringState::Result::kContinued) to.AddBranch(branch);
+    } else if (auto* decimal = std::get_if<DecimalState>(&branch.state)) {
+      if (!decimal->ConsumeByte(node.range(), symbol)) continue;
+      if (decimal->IsComplete(node.range())) leave_node();
+      to.AddBranch(branch);
     } else if (auto* string = std::get_if<StringState>(&branch.state)) {
       const auto result =
-          string->ConsumeByte(node, FindAutomaton(node), symbol);
+          string->ConsumeByte(node, FindAutomaton(message, node), symbol);
       if (result == StringState::Result::kClosed) leave_node();
       if (result == StringState::Result::kContinued)
         to.AddBranch(branch, node.has_automaton() ? node.automaton() : -1);
@@ -183,7 +245,7 @@ void GrammarMatcher::ConsumeSymbol(const BranchSet& from, Symbol symbol,
       if (result != SetState::Result::kContinued) continue;
       *pointer = std::make_shared<SetState>(std::move(set));
       // It costs as much as a pattern of its own.
-      to.AddBranch(branch, grammar_->message().automata_size() + branch.node);
+      to.AddBranch(branch, message.automata_size() + branch.node);
     }
   }
   to.frame_count = frames_.size();
@@ -208,13 +270,35 @@ void GrammarMatcher::ConsumeLiteralByte(Branch branch, int byte,
     ++begin;
     EnterNode(node.next(), branch.frame, 0, to);
     if (node.allows_space())
-      to.AddBranch({branch.node, branch.frame, SpaceState()});
+      to.AddBranch({branch.node, branch.frame, SingleSpaceState()});
   }
   if (begin < end) to.AddBranch(branch);
 }
 
+void GrammarMatcher::ConsumeMemberByte(Branch branch, int byte, BranchSet& to) {
+  MemberState& member = std::get<MemberState>(branch.state);
+  switch (member.ConsumeByte(byte, is_closing_)) {
+    case MemberState::Result::kRejected:
+      return;
+    case MemberState::Result::kContinued: {
+      const int automaton = member.GetAutomatonIndex();
+      return to.AddBranch(std::move(branch), automaton);
+    }
+    case MemberState::Result::kKeyOpened:
+      return member.ForEachKeyState([&](const MemberState& key) {
+        to.AddBranch({branch.node, branch.frame, key}, key.GetAutomatonIndex());
+      });
+    case MemberState::Result::kValueOpened:
+      frames_.push_back({branch.node, 0, branch.frame, member.keys()});
+      return EnterNode(member.value_node(), frames_.size() - 1, 0, to);
+    case MemberState::Result::kClosed:
+      return EnterNode(GetNode(branch.node).next(), branch.frame, 0, to);
+  }
+}
+
 void GrammarMatcher::EnterNode(int index, int frame, int call_count,
-                               BranchSet& to) {
+                               BranchSet& to,
+                               std::shared_ptr<const UsedKeys> keys) {
   if (to.cost >= kMaxBranchCost || ++visit_count_ > kMaxVisitCount) return;
   const NodeMessage& node = GetNode(index);
   switch (node.kind()) {
@@ -223,7 +307,7 @@ void GrammarMatcher::EnterNode(int index, int frame, int call_count,
       // Branches that end the same value together continue as one.
       if (std::exchange(frames_[frame].return_step, step_) == step_) return;
       return EnterNode(frames_[frame].node, frames_[frame].parent,
-                       frames_[frame].call_count, to);
+                       frames_[frame].call_count, to, frames_[frame].keys);
     case NodeMessage::CHOICE:
       for (const int child : node.children()) {
         if (!is_closing_ || grammar_->GetClosingCost(child) <=
@@ -242,6 +326,17 @@ void GrammarMatcher::EnterNode(int index, int frame, int call_count,
     case NodeMessage::LITERALS:
       return to.AddBranch(
           {index, frame, LiteralState{.end = node.literals_size()}});
+    case NodeMessage::SPACE:
+      EnterNode(node.next(), frame, 0, to);
+      return to.AddBranch({index, frame, SpaceState()});
+    case NodeMessage::NAMES:
+      return to.AddBranch({index, frame, NameState(0, node.literals_size())});
+    case NodeMessage::DECIMAL:
+      return to.AddBranch({index, frame, DecimalState()});
+    case NodeMessage::MEMBERS:
+      return to.AddBranch(
+          {index, frame,
+           MemberState(grammar_->message(), node, std::move(keys))});
     case NodeMessage::TOKEN:
       return to.AddBranch({index, frame, TokenState()});
     case NodeMessage::SET:
@@ -279,8 +374,8 @@ void GrammarMatcher::AddTokensInString(TokenMask& mask) {
       literals.AddBranch(branch);
       continue;
     }
-    int64_t& max_length =
-        max_lengths[{FindAutomaton(*node), string->automaton_state()}];
+    int64_t& max_length = max_lengths[{
+        FindAutomaton(grammar_->message(), *node), string->automaton_state()}];
     max_length = std::max(max_length, node->maximum() - string->length());
   }
   if (!literals.branches.empty()) {
@@ -290,7 +385,37 @@ void GrammarMatcher::AddTokensInString(TokenMask& mask) {
   }
   for (const auto& [position, max_length] : max_lengths)
     AddPlainTokens(position.first, position.second, max_length, mask);
+  for (const Branch& branch : current_.branches) {
+    if (const auto* member = std::get_if<MemberState>(&branch.state))
+      RemoveTokensOfUsedKeys(*member, mask);
+  }
   AddTokensByByte(index_.other_tokens_by_byte(), current_, mask);
+}
+
+// A plain token that follows a used key may leave no way to a new one.
+void GrammarMatcher::RemoveTokensOfUsedKeys(const MemberState& member,
+                                            TokenMask& mask) {
+  const std::vector<std::string_view> suffixes = member.ListBlockingSuffixes();
+  if (suffixes.empty()) return;
+  TokenMask candidates(mask.size());
+  for (const std::string_view suffix : suffixes) {
+    index_.all_tokens_by_byte().AddAcceptedTokens(
+        candidates, [suffix](int depth, int byte) {
+          return depth < suffix.size() &&
+                 static_cast<unsigned char>(suffix[depth]) == byte;
+        });
+  }
+  BranchSet from;
+  BranchSet to;
+  const auto is_rejected = [&](TokenId token) {
+    from = current_;
+    for (const unsigned char byte : index_.GetBytes(token)) {
+      ConsumeSymbol(from, byte, to);
+      std::swap(from, to);
+    }
+    return from.branches.empty();
+  };
+  RemoveTokensIf(candidates, is_rejected, mask);
 }
 
 void GrammarMatcher::AddPlainTokens(const wire::CharacterAutomaton* automaton,

@@ -9,12 +9,15 @@
 #include <variant>
 #include <vector>
 
+#include "model/grammar/decimal_state.h"
 #include "model/grammar/grammar.h"
+#include "model/grammar/member_state.h"
 #include "model/grammar/scalar_states.h"
 #include "model/grammar/set_state.h"
 #include "model/grammar/text_marker_finder.h"
 #include "model/grammar/token_index.h"
 #include "model/grammar/tool_call_syntax.h"
+#include "model/sampler.h"
 
 namespace moeserve {
 
@@ -32,6 +35,10 @@ class GrammarMatcher {
   // last call. The result is valid until the thread's next call.
   std::span<const uint64_t> ComputeMask(std::span<const TokenId> output);
 
+  // As ComputeMask(), with content as the fallback until the output has started
+  // either that or a tool call. The content then ignores an abandoned marker.
+  AllowedTokens ComputeAllowedTokens(std::span<const TokenId> output);
+
   size_t frame_count() const { return current_.frame_count; }
 
  private:
@@ -41,7 +48,7 @@ class GrammarMatcher {
     int end = 0;
     int size = 0;
   };
-  struct SpaceState {};
+  struct SingleSpaceState {};
   struct TokenState {};
   struct EndState {};
 
@@ -49,7 +56,8 @@ class GrammarMatcher {
   struct Branch {
     int node = 0;
     int frame = -1;
-    std::variant<LiteralState, SpaceState, TokenState, StringState, NumberState,
+    std::variant<LiteralState, SingleSpaceState, SpaceState, TokenState,
+                 StringState, NameState, NumberState, DecimalState, MemberState,
                  std::shared_ptr<const SetState>, EndState>
         state;
   };
@@ -57,7 +65,7 @@ class GrammarMatcher {
   // The branches after a symbol, in the order of the schema.
   struct BranchSet {
     void Clear();
-    void AddBranch(const Branch& branch, int automaton = -1);
+    void AddBranch(Branch branch, int automaton = -1);
 
     std::vector<Branch> branches;
     int cost = 0;  // Of computing their mask.
@@ -65,34 +73,40 @@ class GrammarMatcher {
     size_t frame_count = 0;  // The size of `frames_` after the symbol.
   };
 
-  // A call from a REPEAT node. Branches share their callers' frames.
+  // A call from a REPEAT or MEMBERS node. Branches share their callers' frames.
   struct Frame {
     int node;
     int call_count;
     int parent;
+    std::shared_ptr<const UsedKeys> keys;
     int64_t return_step = -1;
   };
+
+  GrammarMatcher(std::shared_ptr<const Grammar> grammar,
+                 const TokenIndex& index, int root);
 
   const wire::GrammarNode& GetNode(int index) const {
     return grammar_->message().nodes(index);
   }
-  const wire::CharacterAutomaton* FindAutomaton(
-      const wire::GrammarNode& node) const;
 
   // Returns a null state unless the plain tokens of a string apply to `branch`.
   std::pair<const wire::GrammarNode*, const StringState*> FindString(
       const Branch& branch) const;
 
+  void StartAtNode(int root);
   void ConsumeToken(TokenId token);
   void RemoveUnusedFrames();
   void ConsumeSymbol(const BranchSet& from, Symbol symbol, BranchSet& to);
   void ConsumeLiteralByte(Branch branch, int byte, BranchSet& to);
+  void ConsumeMemberByte(Branch branch, int byte, BranchSet& to);
   void StartStep(BranchSet& to);
-  void EnterNode(int index, int frame, int call_count, BranchSet& to);
+  void EnterNode(int index, int frame, int call_count, BranchSet& to,
+                 std::shared_ptr<const UsedKeys> keys = nullptr);
 
   void AddTokensByByte(const TokenTrie& trie, const BranchSet& from,
                        TokenMask& mask);
   void AddTokensInString(TokenMask& mask);
+  void RemoveTokensOfUsedKeys(const MemberState& member, TokenMask& mask);
   void AddPlainTokens(const wire::CharacterAutomaton* automaton, int state,
                       int64_t max_length, TokenMask& mask);
 
@@ -100,6 +114,7 @@ class GrammarMatcher {
   const TokenIndex& index_;
   TextMarkerFinder marker_finder_;
   bool is_in_free_text_;
+  bool is_undecided_;  // Between content and calls.
   bool is_closing_ = false;
   size_t token_count_ = 0;
   int64_t symbol_count_ = 0;
@@ -110,6 +125,8 @@ class GrammarMatcher {
   // The last result of AddPlainTokens() for a pattern, and its arguments.
   TokenMask pattern_mask_;
   std::tuple<const wire::CharacterAutomaton*, int, int64_t> pattern_key_;
+  TokenMask undecided_mask_;
+  TokenMask content_mask_;
 };
 
 }  // namespace moeserve

@@ -46,7 +46,7 @@ constexpr char kSetSchema[] = R"({"properties": {
     "c": {"uniqueItems": true, "items": {"type": "integer", "minimum": 0, "maximum": 11},
           "minItems": 12},
     "d": {"uniqueItems": true, "items": {"enum": [1, 12, "a"]}, "minItems": 2}},
-    "required": ["a", "b", "c", "d"]})";
+    "required": ["a", "b", "c", "d"], "additionalProperties": false})";
 
 void ExpectMasksEqualTheirDefinition(const char* schema) {
   const TokenIndex index(MakeTestVocabulary(300));
@@ -82,6 +82,9 @@ void ExpectMasksEqualTheirDefinition(const char* schema) {
 TEST(GrammarMatcherTest, MaskEqualsTheBytewiseDefinition) {
   ExpectMasksEqualTheirDefinition(kMixedSchema);
   ExpectMasksEqualTheirDefinition(kSetSchema);
+  ExpectMasksEqualTheirDefinition(
+      R"({"propertyNames": {"pattern": "^[ab]{2,3}$"}, "minProperties": 11,
+          "properties": {"ab": false}, "additionalProperties": {"const": null}})");
 }
 
 TEST(GrammarMatcherTest, SetsEndWithDistinctElements) {
@@ -93,6 +96,7 @@ TEST(GrammarMatcherTest, SetsEndWithDistinctElements) {
     std::vector<TokenId> output;
     std::string text;
     while (output.empty() || output.back() != kTestEndToken) {
+      ASSERT_LT(output.size(), 5000) << text;
       const auto allowed = ListAllowedTokens(matcher, output, index);
       // Always the same choice would repeat each element.
       output.push_back(run % 2 == 0 ? allowed[random() % allowed.size()]

@@ -35,6 +35,18 @@ absl::StatusOr<std::shared_ptr<const Grammar>> CompileTestSchema(
       {.end_token = kTestEndToken, .bounds = bounds});
 }
 
+bool MatchesText(const std::shared_ptr<const Grammar>& grammar,
+                 std::string_view text) {
+  static const TokenIndex index(MakeTestVocabulary(0));
+  GrammarMatcher matcher(grammar, index);
+  std::vector<TokenId> tokens;
+  for (const unsigned char byte : text) {
+    if (!IsTokenAllowed(matcher.ComputeMask(tokens), byte)) return false;
+    tokens.push_back(byte);
+  }
+  return IsTokenAllowed(matcher.ComputeMask(tokens), kTestEndToken);
+}
+
 bool IsTokenAllowed(std::span<const uint64_t> mask, TokenId token) {
   return mask.empty() || (mask[token / 64] >> token % 64 & 1) != 0;
 }

@@ -24,6 +24,10 @@ absl::StatusOr<std::shared_ptr<const Grammar>> CompileTestSchema(
     std::string_view schema, const OutputBounds& bounds = {},
     bool is_strict = true);
 
+// Returns true if the masks allow each byte of `text`, and then the end.
+bool MatchesText(const std::shared_ptr<const Grammar>& grammar,
+                 std::string_view text);
+
 bool IsTokenAllowed(std::span<const uint64_t> mask, TokenId token);
 
 }  // namespace moeserve

@@ -1,6 +1,7 @@
 #include "model/grammar/json_literal.h"
 
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "boost/json.hpp"
@@ -47,6 +48,28 @@ std::string FormatJsonLiteral(const boost::json::value& value,
   std::string output;
   AppendJsonLiteral(value, has_spaces, output);
   return output;
+}
+
+std::string FormatCanonicalJson(const boost::json::value& value) {
+  if (value.is_double()) {
+    const double number = value.get_double();
+    if (number == 0) return "0";  // Also for -0.0.
+    if (number == std::floor(number)) return fmt::format("{:.0f}", number);
+  }
+  if (value.is_primitive()) return FormatJsonLiteral(value);
+  if (value.is_array()) {
+    std::string output = "[";
+    for (const boost::json::value& element : value.get_array())
+      output += FormatCanonicalJson(element) + ",";
+    return output + "]";
+  }
+  std::map<std::string, std::string> members;
+  for (const auto& [key, member] : value.get_object())
+    members[boost::json::serialize(key)] = FormatCanonicalJson(member);
+  std::string output = "{";
+  for (const auto& [key, member] : members)
+    output += fmt::format("{}:{},", key, member);
+  return output + "}";
 }
 
 }  // namespace moeserve

@@ -12,6 +12,10 @@ namespace moeserve {
 std::string FormatJsonLiteral(const boost::json::value& value,
                               bool has_spaces = false);
 
+// Returns a text that exactly the values share that JSON Schema calls equal,
+// such as 1 and 1.0.
+std::string FormatCanonicalJson(const boost::json::value& value);
+
 }  // namespace moeserve
 
 #endif  // MOESERVE_MODEL_GRAMMAR_JSON_LITERAL_H_

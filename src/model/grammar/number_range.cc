@@ -1,17 +1,16 @@
 #include "model/grammar/number_range.h"
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <numeric>
+#include <string>
 
 #include "model/grammar/grammar.h"
 
 namespace moeserve {
 namespace {
 
-constexpr int kDefaultNumberScale = 6;
-// A range with fewer values gets more fraction digits.
-constexpr int64_t kMinValueCount = 1000;
 constexpr int64_t kMaxExactInteger = (int64_t{1} << 53) - 1;
 
 // Returns the lowest integer that, divided by `unit`, is not below `bound`.
@@ -42,11 +41,10 @@ std::optional<wire::GrammarNode> MakeScaledNode(const NumberRange& range,
     scale = 0;
   }
   // A client that parses doubles must see an integer or a multiple exactly.
-  const int64_t limit = range.is_integer || range.multiple_of
-                            ? kMaxExactInteger
-                            : kMaxScaledNumber;
-  const int64_t minimum = ScaleLowerBound(range.minimum, unit, limit);
-  const int64_t maximum = -ScaleLowerBound(-range.maximum, unit, limit);
+  const int64_t minimum =
+      ScaleLowerBound(range.minimum, unit, kMaxExactInteger);
+  const int64_t maximum =
+      -ScaleLowerBound(-range.maximum, unit, kMaxExactInteger);
   const int64_t last_multiple = maximum - (maximum % step + step) % step;
   if (last_multiple < minimum) return std::nullopt;
   wire::GrammarNode node;
@@ -60,18 +58,41 @@ std::optional<wire::GrammarNode> MakeScaledNode(const NumberRange& range,
 
 }  // namespace
 
-std::optional<wire::GrammarNode> MakeNumberNode(const NumberRange& range) {
-  const bool has_fixed_step = range.is_integer || range.multiple_of;
-  std::optional<wire::GrammarNode> best;
-  for (int scale = 0; scale <= kMaxNumberScale; ++scale) {
-    std::optional<wire::GrammarNode> node = MakeScaledNode(range, scale);
-    if (!node) continue;
-    best = std::move(node);
-    if (has_fixed_step || (scale >= kDefaultNumberScale &&
-                           best->maximum() - best->minimum() >= kMinValueCount))
-      break;
+wire::DecimalValue ConvertToDecimal(const boost::json::value& number) {
+  char buffer[32];
+  char* const limit = std::end(buffer) - 1;
+  *(number.is_double()  ? std::to_chars(buffer, limit, number.get_double(),
+                                        std::chars_format::scientific)
+    : number.is_int64() ? std::to_chars(buffer, limit, number.get_int64())
+                        : std::to_chars(buffer, limit, number.get_uint64()))
+       .ptr = 0;
+  const char* position = buffer + (buffer[0] == '-');
+  uint64_t significand = 0;
+  int exponent = 0;
+  for (bool is_fraction = false; *position != 0 && *position != 'e';
+       ++position) {
+    if (*position == '.') {
+      is_fraction = true;
+    } else {
+      significand = significand * 10 + (*position - '0');
+      exponent -= is_fraction;
+    }
   }
-  return best;
+  wire::DecimalValue decimal;
+  if (significand == 0) return decimal;
+  if (*position == 'e') exponent += std::stoi(position + 1);
+  for (; significand % 10 == 0; significand /= 10) ++exponent;
+  decimal.set_is_negative(buffer[0] == '-');
+  decimal.set_significand(significand);
+  decimal.set_exponent(exponent);
+  return decimal;
+}
+
+std::optional<wire::GrammarNode> MakeNumberNode(const NumberRange& range) {
+  for (int scale = 0; scale <= kMaxNumberScale; ++scale) {
+    if (auto node = MakeScaledNode(range, scale)) return node;
+  }
+  return std::nullopt;
 }
 
 }  // namespace moeserve

@@ -4,6 +4,7 @@
 #include <limits>
 #include <optional>
 
+#include "boost/json/value.hpp"
 #include "model/grammar/grammar.pb.h"
 
 namespace moeserve {
@@ -17,8 +18,13 @@ struct NumberRange {
   bool is_integer = false;
 };
 
-// Returns a NUMBER node whose values, parsed as doubles, are in `range`, or
-// nothing if no such value fits the digits of a node.
+// Returns the shortest decimal that is parsed as the finite `number`. Its
+// significand is no multiple of 10, unless it is 0.
+wire::DecimalValue ConvertToDecimal(const boost::json::value& number);
+
+// Requires a `range` of integers or with `multiple_of`. Returns a NUMBER node
+// whose values, parsed as doubles, are in it, or nothing if no such value fits
+// the digits of a node.
 std::optional<wire::GrammarNode> MakeNumberNode(const NumberRange& range);
 
 }  // namespace moeserve

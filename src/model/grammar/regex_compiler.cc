@@ -247,7 +247,7 @@ std::vector<int> ComputeDistances(const std::vector<DfaState>& dfa) {
 absl::StatusOr<wire::CharacterAutomaton> RemoveDeadStates(
     const std::vector<DfaState>& dfa) {
   const std::vector<int> distances = ComputeDistances(dfa);
-  if (distances[0] < 0) return absl::InvalidArgumentError("matches no string");
+  if (distances[0] < 0) return absl::NotFoundError("matches no string");
   wire::CharacterAutomaton automaton;
   std::vector<int> new_indices;
   for (const int distance : distances) {
@@ -283,14 +283,25 @@ void SplitIntoComponents(RegexNode choice, std::vector<RegexNode>& components) {
 
 }  // namespace
 
-absl::StatusOr<wire::CharacterAutomaton> CompilePatterns(
-    std::span<const std::string> patterns, int min_length, WorkBudget& budget) {
+absl::StatusOr<wire::CharacterAutomaton> CompilePatterns(const StringRule& rule,
+                                                         WorkBudget& budget) {
   std::vector<RegexNode> regexes = {
-      {RegexKind::kLookahead, {MatchAnyText(min_length)}}};
-  for (const std::string& pattern : patterns) {
+      {RegexKind::kLookahead, {MatchAnyText(rule.min_length)}}};
+  const auto add_pattern = [&](const std::string& pattern) -> absl::Status {
     ASSIGN_OR_RETURN(RegexNode regex, ParseRegex(pattern));
-    RETURN_IF_ERROR(budget.SpendSteps(kStepsPerNfaState * pattern.size()));
     SplitIntoComponents(std::move(regex), regexes);
+    return budget.SpendSteps(kStepsPerNfaState * pattern.size());
+  };
+  for (const std::string& pattern : rule.patterns)
+    RETURN_IF_ERROR(add_pattern(pattern));
+  for (const std::string& pattern : rule.excluded_patterns) {
+    const size_t index = regexes.size();
+    RETURN_IF_ERROR(add_pattern(pattern));
+    if (regexes.size() > index + 1) {
+      return absl::InvalidArgumentError(
+          "has a lookahead, which is not supported if other keys are allowed");
+    }
+    regexes.back().kind = RegexKind::kNegativeLookahead;
   }
   PatternNfa nfa(budget);
   std::vector<int> initial_states;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string_view>
+#include <utility>
 
 #include "model/grammar/grammar.h"
 
@@ -31,6 +32,13 @@ bool HasTransition(const wire::CharacterAutomaton& automaton, int state,
   return false;
 }
 
+constexpr int kMaxLineFeedCount = 2;  // In one run of whitespace.
+constexpr CharacterRange kNoCharacters = {1, 0};
+
+int CombineSurrogates(int high, int low) {
+  return 0x10000 + ((high - kFirstSurrogate) << 10) + low - kFirstLowSurrogate;
+}
+
 __int128_t ComputePowerOfTen(int exponent) {
   __int128_t power = 1;
   for (; exponent > 0; --exponent) power *= 10;
@@ -48,39 +56,67 @@ int FindTransition(const wire::CharacterAutomaton& automaton, int state,
              : -1;
 }
 
-StringState::Result StringState::ConsumeByte(
-    const wire::GrammarNode& node, const wire::CharacterAutomaton* automaton,
-    int byte) {
-  if (mode_ == Mode::kBetween && byte == '"') {
-    const bool is_accepted =
-        automaton == nullptr || automaton->distances(automaton_state_) == 0;
-    return is_accepted && length_ >= node.minimum() ? Result::kClosed
-                                                    : Result::kRejected;
-  }
-  if (length_ >= node.maximum() || !DecodeByte(byte)) return Result::kRejected;
-  const CharacterRange range = GetCandidates();
-  if (range.first > range.last ||
-      (range.first >= kFirstSurrogate && range.last <= kLastSurrogate) ||
-      (automaton != nullptr &&
-       !HasTransition(*automaton, automaton_state_, range,
-                      node.maximum() - length_ - 1))) {
-    return Result::kRejected;
-  }
-  if (missing_byte_count_ > 0) return Result::kContinued;
-  if (automaton != nullptr)
-    automaton_state_ =
-        FindTransition(*automaton, automaton_state_, range.first);
-  mode_ = Mode::kBetween;
-  ++length_;
-  return automaton_state_ < 0 ? Result::kRejected : Result::kContinued;
+const wire::CharacterAutomaton* FindAutomaton(const wire::Grammar& grammar,
+                                              const wire::GrammarNode& node) {
+  return node.kind() == wire::GrammarNode::STRING && node.has_automaton()
+             ? &grammar.automata(node.automaton())
+             : nullptr;
 }
 
-bool StringState::DecodeByte(int byte) {
+bool MatchesString(const wire::GrammarNode& node,
+                   const wire::CharacterAutomaton* automaton,
+                   std::string_view text) {
+  const std::u32string characters = DecodeCharacters(text);
+  if (std::ssize(characters) < node.minimum() ||
+      std::ssize(characters) > node.maximum()) {
+    return false;
+  }
+  if (automaton == nullptr) return true;
+  int state = 0;
+  for (const char32_t character : characters) {
+    state = FindTransition(*automaton, state, character);
+    if (state < 0) return false;
+  }
+  return automaton->distances(state) == 0;
+}
+
+bool SpaceState::ConsumeByte(const wire::Grammar& grammar, int byte) {
+  const bool is_control = byte == '\n' || byte == '\t' || byte == '\r';
+  if ((byte != ' ' && (!is_control || grammar.is_minimal())) ||
+      byte_count_ >= grammar.max_space_count() ||
+      (byte == '\n' && line_feed_count_ == kMaxLineFeedCount)) {
+    return false;
+  }
+  ++byte_count_;
+  if (byte == '\n') ++line_feed_count_;
+  return true;
+}
+
+bool CharacterDecoder::ConsumeByte(int byte, bool allows_surrogate_pairs) {
+  if (!DecodeByte(byte)) return false;
+  const auto [range, pair_range] = GetCandidates(allows_surrogate_pairs);
+  if (range.first > range.last && pair_range.first > pair_range.last)
+    return false;
+  if (missing_byte_count_ > 0) return true;
+  if (range.first > range.last) {
+    high_surrogate_ = std::exchange(character_bits_, 0);
+    missing_byte_count_ = 4;
+    mode_ = Mode::kAfterHighSurrogate;
+  } else {
+    character_bits_ = range.first;
+    high_surrogate_ = 0;
+    mode_ = Mode::kBetween;
+  }
+  return true;
+}
+
+bool CharacterDecoder::DecodeByte(int byte) {
   switch (mode_) {
     case Mode::kBetween:
       if (byte == '\\') {
         mode_ = Mode::kEscape;
         character_bits_ = 0;
+        encoded_size_ = 0;
         missing_byte_count_ = 4;  // Those of \uXXXX.
         return true;
       }
@@ -95,6 +131,9 @@ bool StringState::DecodeByte(int byte) {
       character_bits_ = character_bits_ << 6 | (byte & 0x3f);
       --missing_byte_count_;
       return (byte & 0xc0) == 0x80;
+    case Mode::kAfterHighSurrogate:
+      mode_ = Mode::kEscape;
+      return byte == '\\';
     case Mode::kEscape: {
       mode_ = Mode::kHex;
       if (byte == 'u') return true;
@@ -112,13 +151,106 @@ bool StringState::DecodeByte(int byte) {
   return false;
 }
 
-CharacterRange StringState::GetCandidates() const {
+std::array<CharacterRange, 2> CharacterDecoder::GetCandidates(
+    bool allows_surrogate_pairs) const {
   constexpr int kFirstCharacterBySize[] = {0, 0, 0x80, 0x800, 0x10000};
-  const bool is_utf8 = mode_ == Mode::kUtf8;
-  const int shift = missing_byte_count_ * (is_utf8 ? 6 : 4);
-  return {std::max(character_bits_ << shift,
-                   is_utf8 ? kFirstCharacterBySize[encoded_size_] : 0),
-          std::min(((character_bits_ + 1) << shift) - 1, kLastCharacter)};
+  const int shift = missing_byte_count_ * (is_escaped() ? 4 : 6);
+  const int first =
+      std::max(character_bits_ << shift, kFirstCharacterBySize[encoded_size_]);
+  const int last =
+      std::min(((character_bits_ + 1) << shift) - 1, kLastCharacter);
+  std::array ranges = {CharacterRange{first, last}, kNoCharacters};
+  if (high_surrogate_ != 0) {
+    ranges[0] = {
+        CombineSurrogates(high_surrogate_, std::max(first, kFirstLowSurrogate)),
+        CombineSurrogates(high_surrogate_, std::min(last, kLastSurrogate))};
+    return ranges;
+  }
+  if (first >= kFirstSurrogate && last <= kLastSurrogate)
+    ranges[0] = kNoCharacters;
+  if (allows_surrogate_pairs && is_escaped() && last >= kFirstSurrogate &&
+      first < kFirstLowSurrogate) {
+    ranges[1] = {
+        CombineSurrogates(std::max(first, kFirstSurrogate), kFirstLowSurrogate),
+        CombineSurrogates(std::min(last, kFirstLowSurrogate - 1),
+                          kLastSurrogate)};
+  }
+  return ranges;
+}
+
+StringState::Result StringState::ConsumeByte(
+    const wire::GrammarNode& node, const wire::CharacterAutomaton* automaton,
+    int byte) {
+  if (is_between_characters() && byte == '"') {
+    const bool is_accepted =
+        automaton == nullptr || automaton->distances(automaton_state_) == 0;
+    return is_accepted && length_ >= node.minimum() ? Result::kClosed
+                                                    : Result::kRejected;
+  }
+  const bool allows_pairs = node.allows_surrogate_pairs();
+  if (length_ >= node.maximum() || !decoder_.ConsumeByte(byte, allows_pairs))
+    return Result::kRejected;
+  const auto has_transition = [&](CharacterRange range) {
+    return range.first <= range.last &&
+           HasTransition(*automaton, automaton_state_, range,
+                         node.maximum() - length_ - 1);
+  };
+  if (automaton != nullptr &&
+      std::ranges::none_of(decoder_.GetCandidates(allows_pairs),
+                           has_transition)) {
+    return Result::kRejected;
+  }
+  if (!is_between_characters()) return Result::kContinued;
+  if (automaton != nullptr) {
+    automaton_state_ =
+        FindTransition(*automaton, automaton_state_, decoder_.character());
+  }
+  ++length_;
+  return automaton_state_ < 0 ? Result::kRejected : Result::kContinued;
+}
+
+StringState::Result NameState::ConsumeByte(
+    const wire::Grammar& grammar, const wire::GrammarNode& node, int byte,
+    absl::FunctionRef<bool(int)> is_available) {
+  using Result = StringState::Result;
+  if (decoder_.is_between_characters() && byte == '"') {
+    return node.literals(begin_).size() == size_ && is_available(begin_)
+               ? Result::kClosed
+               : Result::kRejected;
+  }
+  if (!decoder_.ConsumeByte(byte, /*allows_surrogate_pairs=*/true))
+    return Result::kRejected;
+  const auto get_next_character = [this](std::string_view literal) {
+    return literal.size() <= size_
+               ? -1
+               : DecodeFirstCharacter(literal.substr(size_)).first;
+  };
+  const bool requires_escape = grammar.is_minimal() && decoder_.is_escaped();
+  const auto literals = node.literals().begin();
+  for (const auto [first, last] : decoder_.GetCandidates(true)) {
+    for (int index =
+             std::ranges::lower_bound(literals + begin_, literals + end_, first,
+                                      {}, get_next_character) -
+             literals;
+         index < end_; ++index) {
+      const int character = get_next_character(literals[index]);
+      if (character > last) break;
+      if (!is_available(index) || (requires_escape && character >= ' ' &&
+                                   character != '"' && character != '\\')) {
+        continue;
+      }
+      if (!decoder_.is_between_characters()) return Result::kContinued;
+      begin_ = index;
+      end_ = std::ranges::upper_bound(literals + begin_, literals + end_,
+                                      character, {}, get_next_character) -
+             literals;
+      size_ +=
+          DecodeFirstCharacter(std::string_view(literals[index]).substr(size_))
+              .second;
+      return Result::kContinued;
+    }
+  }
+  return Result::kRejected;
 }
 
 bool NumberState::ConsumeByte(const wire::GrammarNode& node, int byte) {

@@ -11,8 +11,9 @@
 #include "base/status_macros.h"
 #include "boost/json.hpp"
 #include "fmt/format.h"
-#include "model/grammar/characters.h"
+#include "model/grammar/decimal_state.h"
 #include "model/grammar/json_literal.h"
+#include "model/grammar/schema_reader.h"
 
 namespace moeserve {
 namespace {
@@ -20,126 +21,73 @@ namespace {
 namespace json = boost::json;
 
 constexpr int kReturnNode = GrammarBuilder::kReturn;
-constexpr size_t kMaxSchemaDepth = 100;  // Counts each $ref that is followed.
-constexpr int kStepsPerElement = 20;
-constexpr int kMaxFreeDigitCount = 15;
+// Each is an alternative. With more, they have only their compact spelling.
+constexpr int kMaxStructuredConstantCount = 64;
 
-// A $ref is a URI fragment.
-std::string DecodePercentEscapes(std::string_view text) {
-  std::string decoded;
-  for (; !text.empty(); text.remove_prefix(1)) {
-    if (text.size() > 2 && text[0] == '%' && ParseHexDigit(text[1]) >= 0 &&
-        ParseHexDigit(text[2]) >= 0) {
-      decoded += static_cast<char>(ParseHexDigit(text[1]) * 16 +
-                                   ParseHexDigit(text[2]));
-      text.remove_prefix(2);
-    } else {
-      decoded += text[0];
-    }
-  }
-  return decoded;
+absl::Status AddKeywordName(std::string_view name, const absl::Status& status) {
+  if (status.ok()) return status;
+  return absl::InvalidArgumentError(fmt::format(R"(the keyword "{}" {})", name,
+                                                std::string(status.message())));
+}
+
+template <typename Value>
+absl::StatusOr<Value> AddKeywordName(std::string_view name,
+                                     absl::StatusOr<Value> result) {
+  if (result.ok()) return result;
+  return AddKeywordName(name, result.status());
+}
+
+const char* GetPatternKeyword(const SchemaKeywords& keywords) {
+  return keywords.Find("pattern") != nullptr ? "pattern" : "format";
 }
 
 class SchemaCompiler {
  public:
   SchemaCompiler(const json::value& root, bool is_strict,
                  GrammarBuilder& builder)
-      : root_(root), is_strict_(is_strict), builder_(builder) {}
+      : reader_(root, is_strict, builder.budget()),
+        builder_(builder),
+        is_minimal_(builder.bounds().is_minimal) {}
 
-  // After an error, GetLocation() returns where it is.
+  // After an error, reader() has its location.
   absl::StatusOr<int> CompileValue(const json::value& schema,
                                    std::string path_segment,
                                    SchemaKeywords keywords = SchemaKeywords()) {
-    path_.push_back(std::move(path_segment));
-    if (path_.size() > kMaxSchemaDepth) {
-      return absl::InvalidArgumentError(fmt::format(
-          "the schema exceeds the limit of {} levels", kMaxSchemaDepth));
-    }
-    RETURN_IF_ERROR(AddKeywords(schema, keywords));
+    RETURN_IF_ERROR(
+        reader_.EnterSchema(schema, std::move(path_segment), keywords));
     ASSIGN_OR_RETURN(const int node, CompileKeywords(std::move(keywords)));
-    path_.pop_back();
+    reader_.LeaveSchema();
     return node;
   }
 
-  // Returns a JSON pointer, from the last $ref on.
-  std::string GetLocation() const {
-    std::string location;
-    for (const std::string& segment : path_) {
-      if (segment.starts_with('#')) location.clear();
-      location += fmt::format("{:.80}", segment);
-    }
-    return location;
-  }
+  const SchemaReader& reader() const { return reader_; }
 
  private:
-  struct Member {
-    std::string_view name;
-    const json::value* schema;
-    bool is_required;
-  };
-
-  // The values of one property in the branches of a oneOf.
-  struct Tags {
-    std::set<std::string> literals;
-    size_t branch_count = 0;  // That have only values of their own.
-  };
-
   struct Definition {
     int node = -1;
     int placeholder = -1;  // A CHOICE, for references from within.
   };
 
-  absl::Status SpendSteps(size_t element_count) {
-    const absl::Status status =
-        builder_.budget().SpendSteps(kStepsPerElement * element_count);
-    if (status.ok()) return absl::OkStatus();
-    return absl::InvalidArgumentError("the schema " +
-                                      std::string(status.message()));
-  }
-
-  // Spends for each element of the keywords that are iterated.
-  absl::Status AddKeywords(const json::value& schema,
-                           SchemaKeywords& keywords) {
-    size_t count = schema.is_object() ? 1 + schema.get_object().size() : 1;
-    if (const json::value* type = FindMember(&schema, "type"))
-      count += type->is_array() ? type->get_array().size() : 0;
-    RETURN_IF_ERROR(SpendSteps(count));
-    RETURN_IF_ERROR(keywords.AddSchema(schema, is_strict_));
-    count = 0;
-    for (const char* name : {"required", "properties", "$ref", "pattern"}) {
-      const json::value* value = keywords.Find(name);
-      if (value == nullptr) continue;
-      count += value->is_string()  ? value->get_string().size() / 16
-               : value->is_array() ? value->get_array().size()
-                                   : value->get_object().size();
-    }
-    for (const char* name : {"enum", "const", "required"}) {
-      if (const json::value* value = keywords.Find(name))
-        count += json::serialize(*value).size() / 8;
-    }
-    return SpendSteps(count);
-  }
-
-  static const json::value* FindMember(const json::value* object,
-                                       std::string_view name) {
-    return object != nullptr && object->is_object()
-               ? object->get_object().if_contains(name)
-               : nullptr;
-  }
+  // The union of the alternatives of a schema of strings.
+  struct StringChoices {
+    std::set<std::string_view> constants;
+    std::vector<StringRule> rules;
+  };
 
   absl::StatusOr<int> CompileKeywords(SchemaKeywords keywords) {
     if (const json::value* reference = keywords.Take("$ref")) {
-      ASSIGN_OR_RETURN(const json::value* target, ResolveReference(*reference));
+      ASSIGN_OR_RETURN(const json::value* target,
+                       reader_.references().ResolveReference(*reference));
       return CompileDefinition(*target, std::string(reference->get_string()),
                                keywords);
     }
-    for (const char* name : {"allOf", "anyOf", "oneOf"}) {
-      if (const json::value* branches = keywords.Take(name))
-        return CompileBranches(name, branches->get_array(), keywords);
+    if (const auto [name, branches] = keywords.TakeBranches();
+        branches != nullptr) {
+      return CompileBranches(name, *branches, keywords);
     }
-    if (keywords.Find("enum") != nullptr || keywords.Find("const") != nullptr) {
-      ASSIGN_OR_RETURN(auto literals, keywords.ListEnumLiterals());
-      return builder_.AddLiterals(std::move(literals), kReturnNode);
+    if (keywords.HasEnum()) {
+      ASSIGN_OR_RETURN(const auto values, ListEnumValues(keywords));
+      return CompileConstants(values);
     }
     const int types = keywords.SelectTypes();
     std::vector<int> nodes;
@@ -150,7 +98,11 @@ class SchemaCompiler {
       ASSIGN_OR_RETURN(nodes.emplace_back(), CompileArray(keywords));
     }
     if ((types & kStringType) != 0) {
-      ASSIGN_OR_RETURN(nodes.emplace_back(), CompileString(keywords));
+      ASSIGN_OR_RETURN(const StringRule rule, keywords.GetStringRule());
+      ASSIGN_OR_RETURN(const int string,
+                       AddKeywordName(GetPatternKeyword(keywords),
+                                      builder_.AddString(rule)));
+      nodes.push_back(builder_.AddLiterals({"\""}, string));
     }
     if ((types & kNumberType) != 0) {
       ASSIGN_OR_RETURN(nodes.emplace_back(), CompileNumber(keywords));
@@ -162,24 +114,12 @@ class SchemaCompiler {
     return builder_.AddChoice(nodes);
   }
 
-  absl::StatusOr<const json::value*> ResolveReference(
-      const json::value& reference) const {
-    const std::string uri = DecodePercentEscapes(reference.get_string());
-    json::error_code error;
-    const json::value* target = uri.starts_with('#')
-                                    ? root_.find_pointer(uri.substr(1), error)
-                                    : nullptr;
-    if (target != nullptr) return target;
-    return absl::InvalidArgumentError(fmt::format(
-        R"(the keyword "$ref" must point into this schema; got {:.80})",
-        FormatJsonLiteral(reference)));
-  }
-
   // Compiles `schema` once, however often and recursively it is used.
-  absl::StatusOr<int> CompileDefinition(const json::value& schema,
-                                        std::string path_segment,
-                                        const SchemaKeywords& keywords) {
-    const auto [entry, is_new] = definitions_.try_emplace({&schema, keywords});
+  absl::StatusOr<int> CompileDefinition(
+      const json::value& schema, std::string path_segment,
+      const SchemaKeywords& keywords = SchemaKeywords()) {
+    const auto [entry, is_new] = definitions_.try_emplace(
+        {schema == true ? &any_schema_ : &schema, keywords});
     Definition& definition = entry->second;
     if (is_new) {
       ASSIGN_OR_RETURN(definition.node,
@@ -196,101 +136,103 @@ class SchemaCompiler {
     return definition.placeholder;
   }
 
-  // Compiles the schema in the keyword `name`, or any value without one.
-  absl::StatusOr<int> CompileSubschema(const SchemaKeywords& keywords,
-                                       const char* name, int types = kAnyType) {
+  // Returns the schema in the keyword `name`, or that of any value.
+  const json::value& GetSubschema(const SchemaKeywords& keywords,
+                                  const char* name) const {
     const json::value* schema = keywords.Find(name);
-    return CompileDefinition(
-        schema == nullptr || *schema == true ? any_schema_ : *schema,
-        fmt::format("/{}", name), SchemaKeywords(types));
+    return schema == nullptr ? any_schema_ : *schema;
   }
 
   absl::StatusOr<int> CompileBranches(std::string_view name,
                                       const json::array& branches,
                                       SchemaKeywords keywords) {
-    if (name == "oneOf") RETURN_IF_ERROR(MakeDisjoint(branches, keywords));
-    if (name == "allOf" && branches.size() > 1) {
-      return absl::InvalidArgumentError(
-          R"(the keyword "allOf" is supported only with one branch)");
-    }
+    RETURN_IF_ERROR(reader_.CheckBranches(name, branches, keywords));
     std::vector<int> nodes;
-    for (const json::value& branch : branches) {
-      const std::string segment = fmt::format("/{}/{}", name, nodes.size());
-      ASSIGN_OR_RETURN(nodes.emplace_back(),
-                       CompileValue(branch, segment, keywords));
+    for (size_t index = 0; index < branches.size(); ++index) {
+      if (IsFalseSchema(branches[index])) continue;
+      ASSIGN_OR_RETURN(
+          nodes.emplace_back(),
+          CompileValue(branches[index], fmt::format("/{}/{}", name, index),
+                       keywords));
     }
+    if (!nodes.empty()) return builder_.AddChoice(nodes);
+    return AddKeywordName(
+        name, absl::InvalidArgumentError("has no branch with a value"));
+  }
+
+  absl::StatusOr<std::vector<const json::value*>> ListEnumValues(
+      const SchemaKeywords& keywords) {
+    ASSIGN_OR_RETURN(const StringRule rule, keywords.GetStringRule());
+    return keywords.ListEnumValues([&](std::string_view text) {
+      return AddKeywordName(GetPatternKeyword(keywords),
+                            builder_.MatchesRule(rule, text));
+    });
+  }
+
+  int CompileConstants(const std::vector<const json::value*>& values) {
+    const auto is_structured = [](const json::value* value) {
+      return value->is_number() || value->is_structured();
+    };
+    const bool is_compact =
+        is_minimal_ || std::ranges::count_if(values, is_structured) >
+                           kMaxStructuredConstantCount;
+    std::vector<int> nodes;
+    std::vector<std::string> names;
+    std::vector<std::string> literals;
+    for (const json::value* value : values) {
+      if (value->is_string()) {
+        names.emplace_back(value->get_string());
+      } else if (is_compact || !is_structured(value)) {
+        literals.push_back(FormatJsonLiteral(*value));
+      } else {
+        nodes.push_back(CompileStructuredConstant(*value));
+      }
+    }
+    if (!names.empty()) nodes.push_back(builder_.AddNames(std::move(names)));
+    if (!literals.empty())
+      nodes.push_back(builder_.AddLiterals(std::move(literals), kReturnNode));
     return builder_.AddChoice(nodes);
   }
 
-  absl::Status AddTags(const json::value& schema, Tags& tags) {
-    std::span<const json::value> values;
-    if (const json::value* constant = FindMember(&schema, "const")) {
-      values = {constant, 1};
-    } else if (const json::value* list = FindMember(&schema, "enum");
-               list != nullptr && list->is_array()) {
-      values = list->get_array();
+  int CompileStructuredConstant(const json::value& value) {
+    if (value.is_number()) {
+      wire::DecimalRange range;
+      *range.mutable_minimum() = ConvertToDecimal(value);
+      *range.mutable_maximum() = range.minimum();
+      return builder_.AddDecimal(std::move(range));
     }
-    RETURN_IF_ERROR(SpendSteps(values.size()));
-    // Other values have several spellings, such as 1 and 1.0.
-    tags.branch_count +=
-        !values.empty() &&
-        std::ranges::all_of(values, [&](const json::value& value) {
-          return value.is_primitive() && !value.is_double() &&
-                 tags.literals.insert(FormatJsonLiteral(value)).second;
-        });
-    return absl::OkStatus();
+    if (value.is_array()) {
+      std::vector<int> items;
+      for (const json::value& element : value.get_array())
+        items.push_back(CompileConstants({&element}));
+      return builder_.AddArray(items, std::nullopt, items.size(), items.size());
+    }
+    MemberList members;
+    for (const auto& [name, member] : value.get_object())
+      members.declared.push_back({name, CompileConstants({&member}), true});
+    return builder_.AddMembers(members).value();
   }
 
-  // oneOf equals anyOf if its branches differ in type, in their strings, or in
-  // the values of a property, which then becomes the tag of `outer`.
-  absl::Status MakeDisjoint(const json::array& branches,
-                            SchemaKeywords& outer) {
-    int seen_types = 0;
-    bool is_disjoint = true;
-    size_t object_count = 0;
-    std::set<std::string> strings;
-    std::map<std::string_view, Tags> tags_by_name;
-    for (const json::value& branch : branches) {
-      SchemaKeywords keywords(outer.types());
-      RETURN_IF_ERROR(AddKeywords(branch, keywords));
-      if (const json::value* reference = keywords.Take("$ref")) {
-        ASSIGN_OR_RETURN(const json::value* target,
-                         ResolveReference(*reference));
-        RETURN_IF_ERROR(AddKeywords(*target, keywords));
-      }
-      if (keywords.Find("enum") != nullptr ||
-          keywords.Find("const") != nullptr) {
-        ASSIGN_OR_RETURN(const auto literals, keywords.ListEnumLiterals());
-        if (std::ranges::all_of(literals, [&](const std::string& literal) {
-              return literal[0] == '"' && strings.insert(literal).second;
-            })) {
-          continue;
-        }
-      }
-      is_disjoint &= (seen_types & keywords.types() & ~kObjectType) == 0;
-      seen_types |= keywords.types();
-      if ((keywords.types() & kObjectType) == 0) continue;
-      ++object_count;
-      ASSIGN_OR_RETURN(const auto members, ListMembers(keywords));
-      for (const Member& member : members)
-        RETURN_IF_ERROR(AddTags(*member.schema, tags_by_name[member.name]));
-    }
-    is_disjoint &= strings.empty() || (seen_types & kStringType) == 0;
-    if (is_disjoint && object_count < 2) return absl::OkStatus();
-    for (const auto& [name, tags] : tags_by_name) {
-      if (!is_disjoint || outer.tag_name() || tags.branch_count < object_count)
+  absl::StatusOr<StringChoices> ListStringChoices(
+      const std::vector<SchemaKeywords>& alternatives) {
+    StringChoices choices;
+    for (const SchemaKeywords& keywords : alternatives) {
+      if (!keywords.HasEnum()) {
+        ASSIGN_OR_RETURN(choices.rules.emplace_back(),
+                         keywords.GetStringRule());
         continue;
-      outer.set_tag_name(name);
-      return absl::OkStatus();
+      }
+      ASSIGN_OR_RETURN(const auto values, ListEnumValues(keywords));
+      for (const json::value* value : values)
+        choices.constants.insert(value->get_string());
     }
-    return absl::InvalidArgumentError(
-        R"(the keyword "oneOf" is supported only if its branches differ in )"
-        "type, in their strings or in the const or enum of a property; use "
-        "anyOf");
+    return choices;
   }
 
-  absl::StatusOr<std::vector<Member>> ListMembers(
-      const SchemaKeywords& keywords) const {
+  // Returns the keys that an object's schema names, without their values.
+  absl::StatusOr<std::vector<MemberList::Declared>> ListDeclaredKeys(
+      const SchemaKeywords& keywords, const StringChoices& allowed_keys,
+      bool& is_ordered) const {
     std::set<std::string_view> required_names;
     if (const json::value* required = keywords.Find("required")) {
       for (const json::value& name : required->get_array()) {
@@ -301,196 +243,278 @@ class SchemaCompiler {
         required_names.insert(name.get_string());
       }
     }
-    std::vector<Member> members;
+    std::set<std::string_view> other_names = allowed_keys.constants;
+    other_names.insert(required_names.begin(), required_names.end());
+    std::vector<MemberList::Declared> keys;
+    is_ordered = true;
     if (const json::value* properties = keywords.Find("properties")) {
       for (const auto& [name, schema] : properties->get_object()) {
-        const bool is_required = required_names.erase(name) > 0 ||
-                                 keywords.tag_name() == std::string_view(name);
-        if (is_required || schema != false)
-          members.push_back({name, &schema, is_required});
+        const bool is_required = required_names.contains(name);
+        is_ordered &= is_required || IsFalseSchema(schema);
+        keys.push_back(
+            {name, std::nullopt, is_required || keywords.IsTag(name)});
+        other_names.erase(name);
       }
     }
-    const json::value* other = keywords.Find("additionalProperties");
-    for (const std::string_view name : required_names) {
-      if (other != nullptr && *other == false) {
-        return absl::InvalidArgumentError(fmt::format(
-            R"(the keyword "required" names "{:.64}", which is not in "properties")",
-            name));
-      }
-      members.push_back({name, other == nullptr ? &any_schema_ : other, true});
-    }
-    return members;
+    is_ordered &= other_names.empty();
+    for (const std::string_view name : other_names)
+      keys.push_back({name, std::nullopt, required_names.contains(name)});
+    return keys;
   }
 
-  // Only the listed properties are generated, in their order.
-  absl::StatusOr<int> CompileObject(const SchemaKeywords& keywords) {
-    ASSIGN_OR_RETURN(const std::vector<Member> members, ListMembers(keywords));
-    const json::value* properties = keywords.Find("properties");
-    const json::value* other = keywords.Find("additionalProperties");
-    const int end = builder_.AddLiterals({"}"}, kReturnNode);
-    if (members.empty() &&
-        (other == nullptr ? properties == nullptr : *other != false) &&
-        (properties == nullptr || properties->get_object().empty())) {
-      return CompileMap(keywords, end);
-    }
-    if (!members.empty() && keywords.Find("propertyNames") != nullptr) {
-      return absl::InvalidArgumentError(
-          R"(the keyword "propertyNames" is not supported beside "properties")");
-    }
-    // Where to continue if no member has been written, and if one has.
-    int as_first = end;
-    int as_later = end;
-    for (auto member = members.rbegin(); member != members.rend(); ++member) {
+  // Returns the node of the value of `name`, or nothing if it must not occur.
+  absl::StatusOr<std::optional<int>> CompileDeclaredValue(
+      const SchemaKeywords& keywords, const StringChoices& allowed_keys,
+      std::string_view name) {
+    const json::object& patterns = GetPatternProperties(keywords);
+    RETURN_IF_ERROR(
+        reader_.SpendSteps((allowed_keys.rules.size() + patterns.size()) *
+                           (1 + name.size() / 16)));
+    bool is_allowed = allowed_keys.constants.contains(name);
+    for (const StringRule& rule : allowed_keys.rules) {
       ASSIGN_OR_RETURN(
-          const int value,
-          CompileValue(*member->schema,
-                       fmt::format("/properties/{:.64}", member->name)));
-      const int key =
-          builder_.AddPunctuation(json::serialize(member->name) + ":",
-                                  builder_.AddCall(value, as_later));
-      const int comma = builder_.AddPunctuation(",", key);
-      as_first =
-          member->is_required ? key : builder_.AddChoice({key, as_first});
-      as_later =
-          member->is_required ? comma : builder_.AddChoice({comma, as_later});
+          const bool is_match,
+          AddKeywordName("propertyNames", builder_.MatchesRule(rule, name)));
+      is_allowed |= is_match;
     }
-    return builder_.AddLiterals({"{"}, as_first);
+    std::vector<const json::value*> schemas;
+    for (const auto& [pattern, schema] : patterns) {
+      ASSIGN_OR_RETURN(
+          const bool is_match,
+          AddKeywordName("patternProperties",
+                         builder_.MatchesRule({.patterns = {pattern}}, name)));
+      if (is_match) schemas.push_back(&schema);
+    }
+    const json::value* properties = keywords.Find("properties");
+    if (properties != nullptr && properties->get_object().contains(name))
+      schemas.push_back(&properties->at(name));
+    if (schemas.empty())
+      schemas.push_back(&GetSubschema(keywords, "additionalProperties"));
+    if (!is_allowed || std::ranges::any_of(schemas, [](const auto* schema) {
+          return IsFalseSchema(*schema);
+        })) {
+      return std::nullopt;
+    }
+    const std::string segment = fmt::format("/properties/{:.64}", name);
+    SchemaKeywords merged;
+    for (const auto* schema : std::span(schemas).first(schemas.size() - 1)) {
+      RETURN_IF_ERROR(reader_.EnterSchema(*schema, segment, merged));
+      reader_.LeaveSchema();
+    }
+    ASSIGN_OR_RETURN(const int node,
+                     CompileDefinition(*schemas.back(), segment, merged));
+    return node;
   }
 
-  absl::StatusOr<int> CompileMap(const SchemaKeywords& keywords, int end) {
-    ASSIGN_OR_RETURN(const int key,
-                     CompileSubschema(keywords, "propertyNames", kStringType));
-    ASSIGN_OR_RETURN(const int value,
-                     CompileSubschema(keywords, "additionalProperties"));
-    const int member =
-        builder_.AddCall(key, builder_.AddPunctuation(":", value));
-    return builder_.AddLiterals(
-        {"{"},
-        builder_.AddElements(member, builder_.AddPunctuation(",", member), 0,
-                             OutputBounds::kUnbounded, end));
+  static const json::object& GetPatternProperties(
+      const SchemaKeywords& keywords) {
+    static const auto& no_patterns = *new json::object;
+    const json::value* patterns = keywords.Find("patternProperties");
+    return patterns == nullptr ? no_patterns : patterns->get_object();
+  }
+
+  // Adds the keys of `rule` that match `pattern`, if it is not null, and no
+  // other of patternProperties.
+  absl::Status AddUndeclaredKeys(const SchemaKeywords& keywords,
+                                 StringRule rule,
+                                 const json::key_value_pair* pattern,
+                                 MemberList& members) {
+    const json::value& schema =
+        pattern != nullptr ? pattern->value()
+                           : GetSubschema(keywords, "additionalProperties");
+    if (IsFalseSchema(schema)) return absl::OkStatus();
+    const json::object& patterns = GetPatternProperties(keywords);
+    for (const json::key_value_pair& other : patterns) {
+      (&other == pattern ? rule.patterns : rule.excluded_patterns)
+          .emplace_back(other.key());
+    }
+    const absl::StatusOr<int> key = builder_.AddString(rule);
+    if (absl::IsNotFound(key.status())) return absl::OkStatus();
+    RETURN_IF_ERROR(
+        AddKeywordName(patterns.empty() ? "propertyNames" : "patternProperties",
+                       key.status()));
+    ASSIGN_OR_RETURN(
+        const int value,
+        CompileDefinition(schema,
+                          pattern == nullptr
+                              ? "/additionalProperties"
+                              : fmt::format("/patternProperties/{:.64}",
+                                            std::string_view(pattern->key()))));
+    members.undeclared.push_back({*key, value});
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<int> CompileObject(const SchemaKeywords& keywords) {
+    StringChoices allowed_keys{.rules = {StringRule()}};
+    if (const json::value* names = keywords.Find("propertyNames")) {
+      ASSIGN_OR_RETURN(
+          const auto alternatives,
+          reader_.ListAlternatives(*names, "/propertyNames", kStringType));
+      ASSIGN_OR_RETURN(allowed_keys, ListStringChoices(alternatives));
+    }
+    MemberList members;
+    ASSIGN_OR_RETURN(std::tie(members.min_count, members.max_count),
+                     keywords.GetCountRange("minProperties", "maxProperties"));
+    ASSIGN_OR_RETURN(members.declared, ListDeclaredKeys(keywords, allowed_keys,
+                                                        members.is_ordered));
+    int declared_count = 0;
+    for (MemberList::Declared& member : members.declared) {
+      ASSIGN_OR_RETURN(member.value, CompileDeclaredValue(
+                                         keywords, allowed_keys, member.name));
+      declared_count += member.value.has_value();
+      if (member.value || !member.is_required) continue;
+      return absl::InvalidArgumentError(fmt::format(
+          R"(the keyword "required" names "{:.64}", which is not in )"
+          R"("properties" or has no value)",
+          member.name));
+    }
+    const json::object& patterns = GetPatternProperties(keywords);
+    const bool is_map = declared_count == 0 &&
+                        (keywords.Find("properties") == nullptr ||
+                         keywords.Find("additionalProperties") != nullptr);
+    for (const StringRule& rule : allowed_keys.rules) {
+      for (const json::key_value_pair& pattern : patterns)
+        RETURN_IF_ERROR(AddUndeclaredKeys(keywords, rule, &pattern, members));
+      if (!is_minimal_ || (is_map && patterns.empty()) ||
+          members.min_count > declared_count + std::ssize(patterns)) {
+        RETURN_IF_ERROR(AddUndeclaredKeys(keywords, rule, nullptr, members));
+      }
+    }
+    return builder_.AddMembers(members);
   }
 
   absl::StatusOr<int> CompileArray(const SchemaKeywords& keywords) {
     ASSIGN_OR_RETURN(const auto counts,
                      keywords.GetCountRange("minItems", "maxItems"));
     const auto [min_count, max_count] = counts;
-    std::span<const json::value> prefix;
-    if (const json::value* items = keywords.Find("prefixItems"))
-      prefix = items->get_array();
+    const json::value& items = GetSubschema(keywords, "items");
     const json::value* is_unique = keywords.Find("uniqueItems");
     if (is_unique != nullptr && *is_unique == true && max_count > 1)
       return CompileSet(keywords, min_count, max_count);
-    const int prefix_size = std::min<int64_t>(prefix.size(), max_count);
-    const json::value* items = keywords.Find("items");
-    int next = builder_.AddLiterals({"]"}, kReturnNode);
-    if (items != nullptr && *items == false) {
-      if (min_count > prefix_size) {
-        return absl::InvalidArgumentError(
-            R"(the keyword "minItems" exceeds the items that are allowed)");
+    std::vector<int> prefix;
+    bool has_end = IsFalseSchema(items);
+    if (const json::value* schemas = keywords.Find("prefixItems")) {
+      for (const json::value& schema : schemas->get_array()) {
+        if (prefix.size() == max_count || IsFalseSchema(schema)) break;
+        const std::string segment =
+            fmt::format("/prefixItems/{}", prefix.size());
+        ASSIGN_OR_RETURN(prefix.emplace_back(), CompileValue(schema, segment));
       }
-    } else if (items != nullptr || prefix.empty() || min_count > prefix_size) {
-      ASSIGN_OR_RETURN(const int item, CompileSubschema(keywords, "items"));
-      const int later_item = builder_.AddPunctuation(",", item);
-      next = builder_.AddElements(
-          prefix_size > 0 ? later_item : item, later_item,
-          std::max(0, min_count - prefix_size), max_count - prefix_size, next);
+      has_end |= prefix.size() < schemas->get_array().size() ||
+                 (is_minimal_ && !prefix.empty() && &items == &any_schema_ &&
+                  min_count <= prefix.size());
     }
-    for (int index = prefix_size - 1; index >= 0; --index) {
-      ASSIGN_OR_RETURN(
-          const int item,
-          CompileValue(prefix[index], fmt::format("/prefixItems/{}", index)));
-      next = builder_.AddCall(item, next);
-      if (index > 0) next = builder_.AddPunctuation(",", next);
+    std::optional<int> item;
+    if (!has_end) {
+      ASSIGN_OR_RETURN(item, CompileDefinition(items, "/items"));
+    } else if (min_count > prefix.size()) {
+      return absl::InvalidArgumentError(
+          R"(the keyword "minItems" exceeds the items that are allowed)");
     }
-    return builder_.AddLiterals({"["}, next);
+    return builder_.AddArray(
+        prefix, item,
+        is_minimal_ ? std::max<int>(min_count, prefix.size()) : min_count,
+        max_count);
   }
 
   absl::StatusOr<int> CompileSet(const SchemaKeywords& keywords, int min_count,
                                  int max_count) {
-    absl::StatusOr<int> node =
-        absl::InvalidArgumentError(R"(is not supported beside "prefixItems")");
-    if (keywords.Find("prefixItems") == nullptr) {
-      ASSIGN_OR_RETURN(const int item, CompileSubschema(keywords, "items"));
-      node = builder_.AddSet(item, min_count, max_count);
+    if (keywords.Find("prefixItems") != nullptr) {
+      return absl::InvalidArgumentError(
+          R"(the keyword "uniqueItems" is not supported beside "prefixItems")");
     }
-    if (node.ok()) return node;
-    return absl::InvalidArgumentError(R"(the keyword "uniqueItems" )" +
-                                      std::string(node.status().message()));
-  }
-
-  absl::StatusOr<int> CompileString(const SchemaKeywords& keywords) {
-    ASSIGN_OR_RETURN(const auto lengths,
-                     keywords.GetCountRange("minLength", "maxLength"));
-    absl::StatusOr<int> node = builder_.AddString(
-        keywords.GetPatterns(), lengths.first, lengths.second);
-    if (node.ok()) return node;
-    return absl::InvalidArgumentError(
-        fmt::format(R"(the keyword "{}" {})",
-                    keywords.Find("pattern") != nullptr ? "pattern" : "format",
-                    std::string(node.status().message())));
-  }
-
-  absl::StatusOr<int> CompileNumber(const SchemaKeywords& keywords) {
-    const NumberRange range = keywords.GetNumberRange();
-    if (!range.is_integer && !range.multiple_of &&
-        range.minimum == std::numeric_limits<double>::lowest() &&
-        range.maximum == std::numeric_limits<double>::max()) {
-      if (any_number_ < 0) any_number_ = CompileAnyNumber();
-      return any_number_;
+    ASSIGN_OR_RETURN(const auto alternatives,
+                     reader_.ListAlternatives(GetSubschema(keywords, "items"),
+                                              "/items", kAnyType));
+    int types = 0;
+    int open_types = 0;  // Of the alternatives without an enum.
+    std::map<std::string, std::string> literals;  // By their canonical form.
+    for (const SchemaKeywords& item : alternatives) {
+      if (!item.HasEnum()) {
+        open_types |= item.SelectTypes();
+        continue;
+      }
+      ASSIGN_OR_RETURN(const auto values, ListEnumValues(item));
+      for (const json::value* value : values) {
+        types |= GetJsonType(*value);
+        literals.emplace(FormatCanonicalJson(*value),
+                         FormatJsonLiteral(*value));
+      }
     }
-    if (auto node = MakeNumberNode(range))
-      return builder_.AddNode(*std::move(node));
-    return absl::InvalidArgumentError(
-        R"(the keywords "minimum", "maximum" and "multipleOf" allow no number )"
-        "within the limit of 15 digits");
+    if (((types | open_types) & ~kStringType) == 0)
+      return CompileStringSet(alternatives, min_count, max_count);
+    int item = kReturnNode;
+    if (open_types == kIntegerType && alternatives.size() == 1) {
+      ASSIGN_OR_RETURN(item,
+                       CompileNumber(alternatives[0], /*is_canonical=*/true));
+    } else if ((open_types & ~(kBooleanType | kNullType)) == 0) {
+      std::vector<std::string> texts;
+      texts.reserve(literals.size());
+      for (auto& [form, text] : literals) texts.push_back(std::move(text));
+      if ((open_types & kBooleanType) != 0)
+        texts.insert(texts.end(), {"false", "true"});
+      if ((open_types & kNullType) != 0) texts.emplace_back("null");
+      item = builder_.AddLiterals(std::move(texts), kReturnNode);
+    } else {
+      return absl::InvalidArgumentError(
+          R"(the keyword "uniqueItems" is supported only for items that are )"
+          "an enum, strings or integers");
+    }
+    return builder_.AddSet(item, min_count, max_count);
   }
 
-  int CompileAnyNumber() {
-    const auto add_optional = [&](int node, int next) {
-      return builder_.AddRepeat(node, node, 0, 1, next);
-    };
-    std::vector<std::string> digits;
-    for (char digit = '1'; digit <= '9'; ++digit) digits.emplace_back(1, digit);
-    const std::vector<std::string> leading_digits = digits;
-    digits.emplace_back("0");
-    const int digit = builder_.AddLiterals(digits, kReturnNode);
-    const auto add_digits = [&](int min_count, int max_count, int next) {
-      return builder_.AddRepeat(digit, digit, min_count, max_count, next);
-    };
-    const int exponent = builder_.AddLiterals(
-        {"e", "e+", "e-", "E", "E+", "E-"}, add_digits(1, 2, kReturnNode));
-    const int fraction = builder_.AddLiterals(
-        {"."}, add_digits(1, kMaxFreeDigitCount, kReturnNode));
-    const int tail =
-        add_optional(fraction, add_optional(exponent, kReturnNode));
-    const int zero = builder_.AddLiterals({"0"}, tail);
-    const int positive = builder_.AddLiterals(
-        leading_digits, add_digits(0, kMaxFreeDigitCount - 1, tail));
-    const int magnitude = builder_.AddChoice({zero, positive});
-    return builder_.AddChoice(
-        {magnitude, builder_.AddLiterals({"-"}, magnitude)});
+  absl::StatusOr<int> CompileStringSet(
+      const std::vector<SchemaKeywords>& alternatives, int min_count,
+      int max_count) {
+    ASSIGN_OR_RETURN(const StringChoices choices,
+                     ListStringChoices(alternatives));
+    MemberList members{
+        .min_count = min_count, .max_count = max_count, .is_array = true};
+    for (const std::string_view constant : choices.constants)
+      members.declared.push_back({constant, kReturnNode});
+    for (const StringRule& rule : choices.rules) {
+      ASSIGN_OR_RETURN(const int string,
+                       AddKeywordName("pattern", builder_.AddString(rule)));
+      members.undeclared.push_back({string, kReturnNode});
+    }
+    return builder_.AddMembers(members);
   }
 
-  const json::value& root_;
-  const bool is_strict_;
+  absl::StatusOr<int> CompileNumber(const SchemaKeywords& keywords,
+                                    bool is_canonical = false) {
+    wire::DecimalRange range = keywords.GetDecimalRange();
+    range.set_is_canonical(is_canonical);
+    if (is_minimal_ && range.has_step()) {
+      if (auto node = MakeNumberNode(keywords.GetNumberRange()))
+        return builder_.AddNode(*std::move(node));
+    } else if (HasValueCount(range, 1)) {
+      return builder_.AddDecimal(std::move(range));
+    }
+    return absl::InvalidArgumentError(fmt::format(
+        R"(the keywords "minimum", "maximum" and "multipleOf" allow no number{})",
+        is_minimal_ ? " within the limit of 15 digits" : ""));
+  }
+
+  SchemaReader reader_;
   GrammarBuilder& builder_;
+  const bool is_minimal_;
   const json::value any_schema_ = true;
-  std::vector<std::string> path_;
   std::map<std::pair<const json::value*, SchemaKeywords>, Definition>
       definitions_;
-  int any_number_ = -1;
 };
 
 }  // namespace
 
-absl::StatusOr<int> CompileSchema(const json::value& schema, int types,
-                                  bool is_strict, GrammarBuilder& builder) {
+absl::StatusOr<CompiledSchema> CompileSchema(const json::value& schema,
+                                             int types, bool is_strict,
+                                             GrammarBuilder& builder) {
   SchemaCompiler compiler(schema, is_strict, builder);
-  absl::StatusOr<int> node =
+  const absl::StatusOr<int> node =
       compiler.CompileValue(schema, "#", SchemaKeywords(types));
-  if (node.ok()) return node;
+  if (node.ok())
+    return CompiledSchema{*node, compiler.reader().ignored_keywords()};
   return absl::InvalidArgumentError(
-      fmt::format("at {}, {}", compiler.GetLocation(),
+      fmt::format("at {}, {}", compiler.reader().GetLocation(),
                   std::string(node.status().message())));
 }
 

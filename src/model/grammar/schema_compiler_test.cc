@@ -11,18 +11,6 @@ namespace {
 
 using Texts = std::initializer_list<std::string_view>;
 
-bool MatchesText(const std::shared_ptr<const Grammar>& grammar,
-                 std::string_view text) {
-  static const TokenIndex index(MakeTestVocabulary(0));
-  GrammarMatcher matcher(grammar, index);
-  std::vector<TokenId> tokens;
-  for (const unsigned char byte : text) {
-    if (!IsTokenAllowed(matcher.ComputeMask(tokens), byte)) return false;
-    tokens.push_back(byte);
-  }
-  return IsTokenAllowed(matcher.ComputeMask(tokens), kTestEndToken);
-}
-
 void ExpectLanguage(std::string_view schema, Texts accepted, Texts rejected,
                     const OutputBounds& bounds = {}) {
   SCOPED_TRACE(schema);
@@ -47,15 +35,160 @@ std::string JoinCopies(int count, const char* format) {
   return text;
 }
 
-TEST(SchemaCompilerTest, KeepsPropertyOrderAndSkipsOnlyOptionalOnes) {
+TEST(SchemaCompilerTest, AllowsAnyOrderIfAPropertyIsOptional) {
   ExpectLanguage(
       R"({"properties": {"b": {"const": 1}, "a": {"type": "null"},
-                         "c\"": {"type": "boolean"}}, "required": ["a"]})",
-      {R"({"a":null})", R"({"b": 1, "a": null,"c\"":true})"},
-      {"{}", R"({"a":null,"b":1})", R"({"a":null,})", R"({,"a":null})",
-       R"({"a":  null})", R"( {"a":null})", R"({"a":null,"d":1})"});
+                         "c\"": {"type": "boolean"}},
+          "required": ["a"], "additionalProperties": false})",
+      {R"({"a":null})", R"({"b": 1, "a": null,"c\"":true})",
+       R"({"c\u0022":true,"a":null,"b":1})"},
+      {"{}", R"({"b":1})", R"({"a":null,})", R"({,"a":null})",
+       R"({"a":null,"a":null})", R"({"a":null,"d":1})"});
+}
+
+TEST(SchemaCompilerTest, KeepsTheOrderIfAllPropertiesAreRequired) {
+  ExpectLanguage(
+      R"({"properties": {"b": {}, "a": {}}, "required": ["a", "b"]})",
+      {R"({"b":1,"a":2})", R"({"b":1,"a":2,"c":3})"},
+      {R"({"a":2,"b":1})", R"({"c":3,"b":1,"a":2})", R"({"b":1,"a":2,"b":1})"});
+}
+
+TEST(SchemaCompilerTest, SeededModelWritesOnlyWhatTheSchemaLists) {
   ExpectLanguage(R"({"type": "object", "properties": {}})", {"{}"},
+                 {R"({"a":1})"}, kSeededOutputBounds);
+  ExpectLanguage(
+      R"({"properties": {"a": {"prefixItems": [{"type": "integer"}]}}})",
+      {R"({"a": [1]})"},
+      {R"({"b":1})", R"({"\u0061":[1]})", R"({"a":  [1]})", R"({"a":[1.0]})",
+       R"({"a":[]})", R"({"a":[1,2]})"},
+      kSeededOutputBounds);
+}
+
+TEST(SchemaCompilerTest, AllowsBoundedWhitespace) {
+  ExpectLanguage(
+      R"({"type": "object"})",
+      {"\n{\r\n\t\"a\" : [\n    1 ,\n\n    { }\n  ]\n}\n",
+       "{" + std::string(64, ' ') + "}"},
+      {"{" + std::string(65, ' ') + "}", "{\n\n\n}", "{\f}", R"({"a":1 2})"});
+  ExpectLanguage(R"({"uniqueItems": true, "items": {"type": "integer"}})",
+                 {"[\n  1 ,\n  2\n]", "[ ]"}, {"[1 2]", "[1 , 1 ]", "[1, ]"});
+}
+
+TEST(SchemaCompilerTest, AllowsSurrogatePairs) {
+  for (const char* schema : {R"({"maxLength": 1})", R"({"pattern": "^[🎉-🎊]$"})",
+                             R"({"enum": ["🎉", "a"]})"}) {
+    ExpectLanguage(schema, {R"("\ud83c\udf89")", R"("\uD83C\uDF89")", R"("🎉")"},
+                   {R"("\ud83c")", R"("\udf89")", R"("\ud83c\u0041")",
+                    R"("\ud83c\n")", R"("\ud83c\ud83c")", R"("\ud83cx")"});
+  }
+}
+
+TEST(SchemaCompilerTest, KeysOfAMapAreDistinct) {
+  ExpectLanguage(R"({"type": "object"})", {R"({"a":{"a":1},"ab":2,"":3})"},
+                 {R"({"a":1,"b":2,"a":3})", R"({"é":1,"\u00e9":2})"});
+}
+
+TEST(SchemaCompilerTest, ConstrainsTheKeysAndSizeOfAMap) {
+  ExpectLanguage(R"({"minProperties": 1, "maxProperties": 2})",
+                 {R"({"a":1})", R"({"a":1,"b":2})"},
+                 {"{}", R"({"a":1,"b":2,"c":3})"});
+  ExpectLanguage(
+      R"({"patternProperties": {"^a": {"type": "integer"}, "^x": false},
+          "properties": {"ab": {"maximum": 3}},
+          "additionalProperties": {"type": "null"}})",
+      {R"({"ac":9,"b":null,"ab":3})"},
+      {R"({"a":null})", R"({"b":1})", R"({"ab":4})", R"({"ab":0.5})",
+       R"({"x":null})"});
+  ExpectLanguage(
+      R"({"propertyNames": {"enum": ["low", "high"]}, "required": ["low", "high"],
+          "additionalProperties": {"type": "integer"}})",
+      {R"({"low":1,"high":2})", R"({"high":2,"low":1})"},
+      {R"({"low":1})", R"({"low":1,"high":2,"a":3})"});
+  ExpectSchemaError(
+      R"({"propertyNames": {"pattern": "^[ab]$"}, "minProperties": 3})",
+      "minProperties");
+  ExpectSchemaError(R"({"required": ["a", "b"], "maxProperties": 1})",
+                    "maxProperties");
+  ExpectSchemaError(
+      R"({"required": ["ab"], "propertyNames": {"maxLength": 1}})", "required");
+}
+
+TEST(SchemaCompilerTest, ReadsTuplesOfDraft7) {
+  ExpectLanguage(R"({"items": [{"const": 1}, {"const": 2}], "minItems": 1})",
+                 {"[1]", "[1,2]", "[1,2,null]"}, {"[]", "[2]"});
+  ExpectLanguage(R"({"items": [{"const": 1}], "additionalItems": false})",
+                 {"[1]"}, {"[1,1]"});
+  ExpectLanguage(R"({"items": {"const": 1}, "additionalItems": false})",
+                 {"[1,1]"}, {"[2]"});
+}
+
+TEST(SchemaCompilerTest, DropsBranchesAndPropertiesWithoutAValue) {
+  ExpectLanguage(
+      R"({"anyOf": [{"anyOf": [{"not": {}}, {"type": "string"}]}, false, {"type": "null"}]})",
+      {R"("a")", "null"}, {"1"});
+  ExpectLanguage(R"({"properties": {"a": {"not": {}}}})", {R"({"b":1})"},
                  {R"({"a":1})"});
+  ExpectSchemaError(R"({"anyOf": [{"not": {}}]})", "anyOf");
+}
+
+TEST(SchemaCompilerTest, SeparatesNestedUnions) {
+  const auto make_schema = [](const char* method) {
+    return fmt::format(
+        R"({{"type": "object", "oneOf": [{{"$ref": "#/$defs/card"}},
+        {{"properties": {{"method": {{"const": "{}"}}}}}}],
+      "$defs": {{"card": {{"oneOf": [
+        {{"properties": {{"method": {{"const": "card"}}, "kind": {{"const": 1}}}}}},
+        {{"properties": {{"method": {{"const": "card"}}, "kind": {{"const": 2}}}}}}]}}}}}})",
+        method);
+  };
+  ExpectLanguage(make_schema("cash"),
+                 {R"({"method":"cash"})", R"({"kind":2,"method":"card"})"},
+                 {"{}", R"({"method":"card"})", R"({"kind":1})"});
+  ExpectSchemaError(make_schema("card"), "oneOf");
+  ExpectLanguage(R"({"oneOf": [{"const": 1}, {"const": 2}]})", {"1", "2"},
+                 {"3"});
+}
+
+TEST(SchemaCompilerTest, ResolvesAReferenceInItsOwnResource) {
+  ExpectLanguage(
+      R"({"items": {"$id": "urn:a", "$ref": "#/$defs/a", "$defs": {"a": {"const": 1}}},
+          "$defs": {"a": {"const": 2}}})",
+      {"[1]"}, {"[2]"});
+}
+
+TEST(SchemaCompilerTest, AllowsTheWholeOfEachFormat) {
+  const auto expect_format = [](const char* name, Texts valid, Texts invalid) {
+    ASSERT_OK_AND_ASSIGN(
+        const auto grammar,
+        CompileTestSchema(fmt::format(R"({{"format": "{}"}})", name)));
+    for (const auto text : valid)
+      EXPECT_TRUE(MatchesText(grammar, fmt::format(R"("{}")", text))) << text;
+    for (const auto text : invalid)
+      EXPECT_FALSE(MatchesText(grammar, fmt::format(R"("{}")", text))) << text;
+  };
+  expect_format("date", {"0476-09-04", "1600-02-29", "2004-02-29"},
+                {"1900-02-29", "0000-01-01", "2026-04-31"});
+  expect_format("date-time",
+                {"2026-01-02t03:04:05.123456789z", "2016-12-31T23:59:60Z"},
+                {"2026-01-02T03:04:05", "2026-01-02T03:04:60Z"});
+  expect_format("duration", {"PT86400S", "P1Y2D", "PT1H30S", "P2W"},
+                {"P", "PT", "P1DT", "P1W2D"});
+  expect_format("email",
+                {"O'Neil=x@Example.COM", "a@a.b.c.d.xn--p1ai", "root@localhost",
+                 R"(\"a b\"@[192.0.2.7])"},
+                {"a", "a..b@c.de", "a@-b.de"});
+  expect_format("hostname", {"localhost", "DB-1.a.b.c.Example.com"},
+                {"a-", "a..b", std::string(64, 'a')});
+  expect_format("ipv6",
+                {"::", "2001:DB8::1", "::ffff:192.0.2.7",
+                 "1:2:3:4:5:6:7::", "1:2:3:4:5:6:7:8", "1:2:3:4:5:6:1.2.3.4"},
+                {"1::2::3", "1:2:3:4:5:6:7", "1::3:4:5:6:7:8:9", ":1"});
+  expect_format("uri",
+                {"https://u:p@Example.com:8443/@a,b%20?c=/d#e", "s3://a/b.txt",
+                 "http://[::1]:80", "mailto:a@b.de", "file:///a", "urn:a:b"},
+                {"example.com", "http://a b", "http://a/%2", "http://a:b"});
+  expect_format("uuid", {"00000000-0000-0000-0000-00000000000A"},
+                {"00000000-0000-0000-0000-00000000000"});
 }
 
 TEST(SchemaCompilerTest, AllowsAnyJsonInAnObjectWithoutProperties) {
@@ -122,11 +255,13 @@ TEST(SchemaCompilerTest, TagsOfOneOfMayBeIntegersOrEnums) {
 
 TEST(SchemaCompilerTest, SetHasDistinctElementsInAnyOrder) {
   ExpectLanguage(R"({"uniqueItems": true, "items": {"type": "string"}})",
-                 {"[]", R"(["ab", "a","","a\n\u0001\"",",]"])"},
+                 {"[]", R"(["\u00e9", "\ud83c\udf89"])",
+                  R"(["ab", "a","","a\n\u0001\"",",]"])"},
                  {R"(["a","b", "a"])", R"(["a","\u0061"])", R"(["a",])"});
   ExpectLanguage(
       R"({"uniqueItems": true, "items": {"type": "integer"}, "minItems": 2, "maxItems": 3})",
-      {"[10,1]", "[1,10, -1]"}, {"[1]", "[0,0]", "[1,2,3,4]", "[1,2,1]"});
+      {"[10,12345678901234567890123]", "[1,10, -1]"},
+      {"[1]", "[0,0]", "[1,2,3,4]", "[1,2,1]"});
   ExpectLanguage(R"({"uniqueItems": true, "items": {"enum": [1, 12, [1, 2]]}})",
                  {"[12,[1,2],1]"}, {"[1,1]", "[[1,2],[1,2]]"});
   for (
@@ -134,7 +269,8 @@ TEST(SchemaCompilerTest, SetHasDistinctElementsInAnyOrder) {
       {R"("items": {"type": "number"})", R"("items": {"type": "object"})",
        R"("items": {"type": "boolean"}, "minItems": 3)",
        R"("items": {"type": "integer", "minimum": -3, "maximum": 3, "multipleOf": 2}, "minItems": 4)",
-       R"("items": {"type": "string", "pattern": "^a{100}$"})"}) {
+       R"("items": {"enum": [1, 1.0, {"a": 1, "b": 2}, {"b": 2, "a": 1}]}, "minItems": 3)",
+       R"("items": {"type": "string", "pattern": "^a{100}$"}, "minItems": 2)"}) {
     ExpectSchemaError(fmt::format(R"({{"uniqueItems": true, {}}})", rest),
                       "uniqueItems");
   }
@@ -154,7 +290,8 @@ TEST(SchemaCompilerTest, GeneratesExactlyOneBranchOfOneOf) {
 TEST(SchemaCompilerTest, AppliesNumericKeywordsExactly) {
   ExpectLanguage(
       R"({"type": "integer", "minimum": -12, "exclusiveMaximum": 120})",
-      {"-12", "0", "119"}, {"-13", "120", "-0", "007", "1.0", "-"});
+      {"-12", "0", "119", "-0", "1.0", "1.1e2"},
+      {"-13", "120", "007", "1.5", "-"});
   ExpectLanguage(R"({"exclusiveMinimum": 0, "maximum": 0.3})",
                  {"0.000001", "0.3", "0.30"}, {"0", "0.0", "0.300001", "0."});
   ExpectLanguage(R"({"multipleOf": 0.25, "maximum": 1})", {"-100.75", "1"},
@@ -170,7 +307,12 @@ TEST(SchemaCompilerTest, AppliesNumericKeywordsExactly) {
 TEST(SchemaCompilerTest, FiltersEnumsByTheOtherKeywords) {
   ExpectLanguage(
       R"({"enum": [1, 12, 0.5, "a", null], "type": "number", "maximum": 5})",
-      {"1", "0.5"}, {"12", R"("a")", "null"});
+      {"1", "0.5", "1.0", "5e-1"}, {"12", R"("a")", "null"});
+  ExpectLanguage(R"({"enum": ["2026-01-01", "never"], "format": "date"})",
+                 {R"("2026-01-01")"}, {R"("never")"});
+  ExpectLanguage(R"({"const": {"a": [1, "é"], "b": null}})",
+                 {R"({ "b": null, "a": [1.0, "\u00e9"] })"},
+                 {R"({"a":[1],"b":null})", R"({"a":[1,"é"]})"});
 }
 
 TEST(SchemaCompilerTest, FollowsRecursiveReferencesAndBranches) {
@@ -199,8 +341,9 @@ TEST(SchemaCompilerTest, AppliesTheBoundsOfTheModel) {
 }
 
 TEST(SchemaCompilerTest, NamesTheKeywordAndItsLocation) {
-  ExpectSchemaError(R"({"properties": {"a": {"items": {"not": {}}}}})",
-                    R"(schema: at #/properties/a/items, the keyword "not")");
+  ExpectSchemaError(
+      R"({"properties": {"a": {"items": {"not": {"const": 1}}}}})",
+      R"(schema: at #/properties/a/items, the keyword "not")");
   for (const auto& [schema, text] : {
            std::pair(R"({"$ref": "#/$defs/a"})", R"("$ref")"),
            {R"({"anyOf": [{"$ref": "#"}, {}]})", "$ref that refers to itself"},
@@ -227,8 +370,13 @@ TEST(SchemaCompilerTest, NamesTheKeywordAndItsLocation) {
 }
 
 TEST(SchemaCompilerTest, IgnoresOnlyAnnotationsUnlessStrict) {
-  EXPECT_OK(
-      CompileTestSchema(R"({"unit": "m", "format": "color"})", {}, false));
+  ASSERT_OK_AND_ASSIGN(
+      const auto grammar,
+      CompileTestSchema(
+          R"({"title": "a", "unit": "m", "items": {"format": "color"}})", {},
+          false));
+  EXPECT_THAT(grammar->ignored_keywords(),
+              testing::ElementsAre("schema#/items/format", "schema#/unit"));
   EXPECT_FALSE(CompileTestSchema(R"({"not": {}})", {}, false).ok());
 }
 

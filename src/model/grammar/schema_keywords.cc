@@ -2,15 +2,17 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <span>
 
 #include "absl/algorithm/container.h"
 #include "base/status_macros.h"
 #include "boost/json.hpp"
 #include "fmt/format.h"
-#include "model/grammar/characters.h"
+#include "model/grammar/decimal_state.h"
 #include "model/grammar/json_literal.h"
 #include "model/grammar/output_bounds.h"
+#include "model/grammar/string_formats.h"
 
 namespace moeserve {
 namespace {
@@ -36,6 +38,9 @@ constexpr Keyword kKeywords[] = {
     {"required", kArrayType, kObjectType},
     {"additionalProperties", kSchemaTypes, kObjectType},
     {"propertyNames", kSchemaTypes, kObjectType},
+    {"patternProperties", kObjectType, kObjectType},
+    {"minProperties", kIntegerType, kObjectType},
+    {"maxProperties", kIntegerType, kObjectType},
     {"items", kSchemaTypes, kArrayType},
     {"prefixItems", kArrayType, kArrayType},
     {"minItems", kIntegerType, kArrayType},
@@ -52,24 +57,11 @@ constexpr Keyword kKeywords[] = {
     {"multipleOf", kNumberType, kNumberType}};
 
 // The other validation keywords of drafts 4 to 2020-12.
-constexpr std::string_view kUnsupportedKeywords[] = {"$dynamicRef",
-                                                     "$recursiveRef",
-                                                     "additionalItems",
-                                                     "contains",
-                                                     "dependencies",
-                                                     "dependentRequired",
-                                                     "dependentSchemas",
-                                                     "else",
-                                                     "if",
-                                                     "maxContains",
-                                                     "maxProperties",
-                                                     "minContains",
-                                                     "minProperties",
-                                                     "not",
-                                                     "patternProperties",
-                                                     "then",
-                                                     "unevaluatedItems",
-                                                     "unevaluatedProperties"};
+constexpr std::string_view kUnsupportedKeywords[] = {
+    "$dynamicRef",       "$recursiveRef",        "contains", "dependencies",
+    "dependentRequired", "dependentSchemas",     "else",     "if",
+    "maxContains",       "minContains",          "not",      "then",
+    "unevaluatedItems",  "unevaluatedProperties"};
 
 constexpr std::string_view kAnnotations[] = {"$comment",
                                              "$defs",
@@ -97,47 +89,6 @@ constexpr std::pair<std::string_view, int> kTypeNames[] = {
     {"string", kStringType},   {"array", kArrayType},
     {"object", kObjectType}};
 
-// Each pattern matches a subset of its format that all validators accept.
-const std::map<std::string_view, std::string>& GetFormatPatterns() {
-  static const auto& patterns = *[] {
-    const std::string date =
-        R"(([1-9]\d{3}-((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|)"
-        R"((0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)|)"
-        R"(([1-9]\d(0[48]|[2468][048]|[13579][26])|2000)-02-29))";
-    const std::string time = R"(([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d{1,6})?)"
-                             R"((Z|[+-]([01]\d|2[0-3]):[0-5]\d))";
-    const std::string duration_time =
-        R"(T(\d{1,4}H(\d{1,4}M(\d{1,4}S)?)?|\d{1,4}M(\d{1,4}S)?|\d{1,4}S))";
-    const std::string domain =
-        R"(([a-z0-9](-?[a-z0-9]){0,30}\.){1,3}[a-z]{2,24})";
-    const std::string octet = R"((25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d))";
-    std::string ipv6 = "([0-9a-f]{1,4}:){7}[0-9a-f]{1,4}|::";
-    for (int count = 0; count < 7; ++count) {
-      ipv6 += fmt::format(
-          "|{}(:[0-9a-f]{{1,4}}){{1,{}}}|([0-9a-f]{{1,4}}:){{{}}}:",
-          count == 0 ? ":" : fmt::format("([0-9a-f]{{1,4}}:){{{}}}", count),
-          7 - count, count + 1);
-    }
-    return new std::map<std::string_view, std::string>{
-        {"date", date},
-        {"time", time},
-        {"date-time", date + "T" + time},
-        {"duration",
-         R"(P(\d{1,4}W|(\d{1,4}Y(\d{1,4}M(\d{1,4}D)?)?|\d{1,4}M(\d{1,4}D)?|)"
-         R"(\d{1,4}D)()" +
-             duration_time + ")?|" + duration_time + ")"},
-        {"email", R"([\w+-]+(\.[\w+-]+)*@)" + domain},
-        {"hostname", domain},
-        {"ipv4", octet + R"((\.)" + octet + "){3}"},
-        {"ipv6", ipv6},
-        {"uri", "https?://" + domain + R"((/[\w.~/?=&+-]*)?)"},
-        {"uuid",
-         "[0-9a-f]{8}-[0-9a-f]{4}-[1-8][0-9a-f]{3}-[89ab][0-9a-f]{3}-"
-         "[0-9a-f]{12}"}};
-  }();
-  return patterns;
-}
-
 absl::Status MakeKeywordError(std::string_view name, std::string_view problem) {
   return absl::InvalidArgumentError(
       fmt::format(R"(the keyword "{:.64}" {})", name, problem));
@@ -148,6 +99,46 @@ absl::Status MakeKeywordValueError(std::string_view name,
   return MakeKeywordError(
       name, fmt::format("has an invalid or unsupported value: {:.64}",
                         FormatJsonLiteral(value)));
+}
+
+// Returns the bound nearest to `bound` that excludes it, on the side of `sign`.
+json::value ExcludeBound(const json::value& bound, int sign, bool is_integer) {
+  if (is_integer && bound.is_int64() &&
+      bound.get_int64() != (sign > 0 ? INT64_MAX : INT64_MIN)) {
+    return bound.get_int64() + sign;
+  }
+  return std::nextafter(bound.to_number<double>(),
+                        sign * std::numeric_limits<double>::max());
+}
+
+// Returns the least positive integer that is a multiple of `step`.
+wire::DecimalValue ComputeIntegerStep(wire::DecimalValue step) {
+  uint64_t significand = step.significand();
+  for (int exponent = step.exponent(); exponent < 0; ++exponent)
+    significand /= std::gcd(significand, uint64_t{10});
+  step.set_significand(significand);
+  step.set_exponent(std::max(step.exponent(), 0));
+  return step;
+}
+
+bool ContainsNumber(wire::DecimalRange range, const json::value& number) {
+  const wire::DecimalValue value = ConvertToDecimal(number);
+  if ((range.has_minimum() && IsLess(value, range.minimum())) ||
+      (range.has_maximum() && IsLess(range.maximum(), value))) {
+    return false;
+  }
+  *range.mutable_minimum() = value;
+  *range.mutable_maximum() = value;
+  return HasValueCount(range, 1);
+}
+
+bool AreNumbersFinite(const json::value& value) {
+  if (value.is_array())
+    return std::ranges::all_of(value.get_array(), AreNumbersFinite);
+  if (!value.is_object()) return GetJsonType(value) != 0;
+  return std::ranges::all_of(value.get_object(), [](const auto& member) {
+    return AreNumbersFinite(member.value());
+  });
 }
 
 }  // namespace
@@ -165,32 +156,63 @@ int GetJsonType(const json::value& value) {
   return value.is_bool() ? kBooleanType : kNullType;
 }
 
-absl::Status SchemaKeywords::AddSchema(const json::value& schema,
-                                       bool is_strict) {
-  if (schema == true) return absl::OkStatus();
+bool IsFalseSchema(const json::value& schema) {
+  if (!schema.is_object()) return schema == false;
+  const json::value* negated = schema.get_object().if_contains("not");
+  const json::value* branches = schema.get_object().if_contains("anyOf");
+  return (negated != nullptr &&
+          (*negated == true ||
+           (negated->is_object() && negated->get_object().empty()))) ||
+         (branches != nullptr && branches->is_array() &&
+          !branches->get_array().empty() &&
+          std::ranges::all_of(branches->get_array(), IsFalseSchema));
+}
+
+absl::StatusOr<std::vector<std::string_view>> SchemaKeywords::AddSchema(
+    const json::value& schema, bool is_strict) {
+  std::vector<std::string_view> ignored_names;
+  if (schema == true) return ignored_names;
   if (!schema.is_object()) {
     return absl::InvalidArgumentError(
         fmt::format("a schema must be an object or true; got {:.64}",
                     FormatJsonLiteral(schema)));
   }
-  // The second keyword of each pair depends on the first in its own schema.
   const json::object& object = schema.get_object();
+  const json::value* items = object.if_contains("items");
+  const bool has_item_array = items != nullptr && items->is_array();
+  const SchemaKeywords outer = *this;
+  std::vector<std::string_view> names;
+  for (const auto& [key, value] : object) {
+    std::string_view name = key;
+    if (value.is_null() && name != "const") continue;
+    // Up to draft 2019-09, these were the names of prefixItems and items.
+    if (name == "items" && has_item_array) name = "prefixItems";
+    if (name == "additionalItems") {
+      if (!has_item_array) continue;
+      name = "items";
+    }
+    names.push_back(name);
+    if (name == "type") {
+      RETURN_IF_ERROR(AddTypes(value));
+      continue;
+    }
+    ASSIGN_OR_RETURN(const bool is_known, AddKeyword(name, value, is_strict));
+    if (!is_known) ignored_names.push_back(name);
+  }
+  // The second keyword of each pair depends on the first in its own schema.
   for (const auto& [first, second] :
        {std::pair("properties", "additionalProperties"),
+        std::pair("patternProperties", "additionalProperties"),
         std::pair("prefixItems", "items")}) {
-    if ((Find(second) != nullptr && object.contains(first)) ||
-        (Find(first) != nullptr && object.contains(second) &&
-         !object.contains(first))) {
+    const bool has_first = absl::c_linear_search(names, first);
+    if (has_first ? outer.Find(second) != nullptr
+                  : outer.Find(first) != nullptr &&
+                        absl::c_linear_search(names, second)) {
       return MakeKeywordError(
           second, fmt::format(R"(must be in the same schema as "{}")", first));
     }
   }
-  for (const auto& [name, value] : object) {
-    if (value.is_null() && name != "const") continue;
-    RETURN_IF_ERROR(name == "type" ? AddTypes(value)
-                                   : AddKeyword(name, value, is_strict));
-  }
-  return absl::OkStatus();
+  return ignored_names;
 }
 
 absl::Status SchemaKeywords::AddTypes(const json::value& names) {
@@ -210,18 +232,15 @@ absl::Status SchemaKeywords::AddTypes(const json::value& names) {
                            "type", "excludes the type that is required here");
 }
 
-absl::Status SchemaKeywords::AddKeyword(std::string_view name,
-                                        const json::value& value,
-                                        bool is_strict) {
+absl::StatusOr<bool> SchemaKeywords::AddKeyword(std::string_view name,
+                                                const json::value& value,
+                                                bool is_strict) {
   const Keyword* keyword = std::ranges::find(kKeywords, name, &Keyword::name);
   if (keyword == std::end(kKeywords)) {
-    const bool has_no_effect = (name == "minProperties" && value == 0) ||
-                               name.starts_with("x-") ||
-                               absl::c_linear_search(kAnnotations, name);
-    if (has_no_effect ||
-        (!is_strict && !absl::c_linear_search(kUnsupportedKeywords, name))) {
-      return absl::OkStatus();
-    }
+    if (name.starts_with("x-") || absl::c_linear_search(kAnnotations, name))
+      return true;
+    if (!is_strict && !absl::c_linear_search(kUnsupportedKeywords, name))
+      return false;
     return MakeKeywordError(name, "is not supported");
   }
   if ((GetJsonType(value) & keyword->value_types) == 0 ||
@@ -230,13 +249,15 @@ absl::Status SchemaKeywords::AddKeyword(std::string_view name,
       (name.ends_with("Of") && value.is_array() && value.get_array().empty())) {
     return MakeKeywordValueError(name, value);
   }
-  if (name == "format" && !GetFormatPatterns().contains(value.get_string())) {
-    return is_strict ? MakeKeywordValueError(name, value) : absl::OkStatus();
+  if (name == "format" && FindStringFormat(value.get_string()) == nullptr) {
+    if (is_strict) return MakeKeywordValueError(name, value);
+    return false;
   }
+  if (name == "minProperties" && value == 0) return true;  // Selects no type.
   const json::value* earlier =
       values_.emplace(keyword->name, &value).first->second;
   if (earlier == &value || (value.is_primitive() && *earlier == value))
-    return absl::OkStatus();
+    return true;
   return MakeKeywordError(
       name, "is not supported both beside and inside a $ref or a branch");
 }
@@ -249,6 +270,14 @@ const json::value* SchemaKeywords::Find(std::string_view name) const {
 const json::value* SchemaKeywords::Take(std::string_view name) {
   const auto entry = values_.extract(name);
   return entry.empty() ? nullptr : entry.mapped();
+}
+
+std::pair<std::string_view, const json::array*> SchemaKeywords::TakeBranches() {
+  for (const char* name : {"allOf", "anyOf", "oneOf"}) {
+    if (const json::value* branches = Take(name))
+      return {name, &branches->get_array()};
+  }
+  return {};
 }
 
 int SchemaKeywords::SelectTypes() const {
@@ -296,46 +325,74 @@ NumberRange SchemaKeywords::GetNumberRange() const {
   return range;
 }
 
-std::vector<std::string> SchemaKeywords::GetPatterns() const {
-  std::vector<std::string> patterns;
-  if (const json::value* pattern = Find("pattern"))
-    patterns.emplace_back(pattern->get_string());
-  if (const json::value* format = Find("format")) {
-    patterns.push_back(
-        fmt::format("^({})$", GetFormatPatterns().at(format->get_string())));
+wire::DecimalRange SchemaKeywords::GetDecimalRange() const {
+  const bool is_integer = (types_ & kFractionType) == 0;
+  wire::DecimalRange range;
+  if (const json::value* bound = Find("minimum"))
+    *range.mutable_minimum() = ConvertToDecimal(*bound);
+  if (const json::value* bound = Find("maximum"))
+    *range.mutable_maximum() = ConvertToDecimal(*bound);
+  if (const json::value* bound = Find("exclusiveMinimum")) {
+    const auto value = ConvertToDecimal(ExcludeBound(*bound, 1, is_integer));
+    if (!range.has_minimum() || IsLess(range.minimum(), value))
+      *range.mutable_minimum() = value;
   }
-  return patterns;
+  if (const json::value* bound = Find("exclusiveMaximum")) {
+    const auto value = ConvertToDecimal(ExcludeBound(*bound, -1, is_integer));
+    if (!range.has_maximum() || IsLess(value, range.maximum()))
+      *range.mutable_maximum() = value;
+  }
+  if (const json::value* step = Find("multipleOf");
+      step != nullptr || is_integer) {
+    const auto value =
+        ConvertToDecimal(step != nullptr ? *step : json::value(1));
+    *range.mutable_step() = is_integer ? ComputeIntegerStep(value) : value;
+  }
+  return range;
 }
 
-absl::StatusOr<std::vector<std::string>> SchemaKeywords::ListEnumLiterals()
+absl::StatusOr<StringRule> SchemaKeywords::GetStringRule() const {
+  StringRule rule;
+  ASSIGN_OR_RETURN(std::tie(rule.min_length, rule.max_length),
+                   GetCountRange("minLength", "maxLength"));
+  if (const json::value* pattern = Find("pattern"))
+    rule.patterns.emplace_back(pattern->get_string());
+  if (const json::value* name = Find("format")) {
+    const StringFormat& format = *FindStringFormat(name->get_string());
+    rule.patterns.push_back(fmt::format("^({})$", format.pattern));
+    rule.max_length = std::min(rule.max_length, format.max_length);
+  }
+  return rule;
+}
+
+absl::StatusOr<std::vector<const json::value*>> SchemaKeywords::ListEnumValues(
+    absl::FunctionRef<absl::StatusOr<bool>(std::string_view)> matches_string)
     const {
-  for (const auto& [name, value] : values_) {
-    if (name != "enum" && name != "const" && name != "format" &&
-        !name.ends_with("imum") && !name.ends_with("Length")) {
-      return MakeKeywordError(name, "is not supported beside enum or const");
+  for (const Keyword& keyword : kKeywords) {
+    if ((keyword.instance_types & (kObjectType | kArrayType)) != 0 &&
+        values_.contains(keyword.name)) {
+      return MakeKeywordError(keyword.name,
+                              "is not supported beside enum or const");
     }
   }
-  ASSIGN_OR_RETURN(const auto lengths, GetCountRange("minLength", "maxLength"));
-  const NumberRange range = GetNumberRange();
+  const wire::DecimalRange range = GetDecimalRange();
   const json::value* constant = Find("const");
   const json::value* list = Find("enum");
-  std::vector<std::string> literals;
+  const std::string constant_form =
+      constant != nullptr ? FormatCanonicalJson(*constant) : "";
+  std::vector<const json::value*> values;
   for (const json::value& value : list != nullptr ? std::span(list->get_array())
                                                   : std::span(constant, 1)) {
-    if ((GetJsonType(value) & types_) == 0 ||
-        (list != nullptr && constant != nullptr && value != *constant)) {
-      continue;
+    bool is_valid =
+        (GetJsonType(value) & types_) != 0 && AreNumbersFinite(value) &&
+        (constant == nullptr || FormatCanonicalJson(value) == constant_form) &&
+        (!value.is_number() || ContainsNumber(range, value));
+    if (is_valid && value.is_string()) {
+      ASSIGN_OR_RETURN(is_valid, matches_string(value.get_string()));
     }
-    if (value.is_string()) {
-      const int length = DecodeCharacters(value.get_string()).size();
-      if (length < lengths.first || length > lengths.second) continue;
-    } else if (value.is_number()) {
-      const auto number = value.to_number<double>();
-      if (number < range.minimum || number > range.maximum) continue;
-    }
-    literals.push_back(FormatJsonLiteral(value));
+    if (is_valid) values.push_back(&value);
   }
-  if (!literals.empty()) return literals;
+  if (!values.empty()) return values;
   return MakeKeywordError(list != nullptr ? "enum" : "const",
                           "has no value that the schema allows");
 }

@@ -2,15 +2,17 @@
 #define MOESERVE_MODEL_GRAMMAR_SCHEMA_KEYWORDS_H_
 
 #include <map>
-#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "boost/json/value.hpp"
 #include "model/grammar/number_range.h"
+#include "model/grammar/regex_compiler.h"
 
 namespace moeserve {
 
@@ -29,6 +31,9 @@ enum JsonTypes {
 
 int GetJsonType(const boost::json::value& value);
 
+// Returns true for `false` and `{"not": {}}`, and for an anyOf of only those.
+bool IsFalseSchema(const boost::json::value& schema);
+
 // The validation keywords that apply to one value: those of a schema, and of
 // the schemas that it is a branch or a $ref of. It points into the documents.
 // Errors name the keyword, and do not locate it.
@@ -36,46 +41,58 @@ class SchemaKeywords {
  public:
   friend bool operator<(const SchemaKeywords& left,
                         const SchemaKeywords& right) {
-    return std::tie(left.types_, left.values_, left.tag_name_) <
-           std::tie(right.types_, right.values_, right.tag_name_);
+    return std::tie(left.types_, left.values_, left.tag_names_) <
+           std::tie(right.types_, right.values_, right.tag_names_);
   }
 
   explicit SchemaKeywords(int types = kAnyType) : types_(types) {}
 
   // Adds the keywords of `schema`. An unknown keyword or format is an
-  // annotation, unless `is_strict`.
-  absl::Status AddSchema(const boost::json::value& schema, bool is_strict);
+  // error if `is_strict`, and is ignored and returned otherwise.
+  absl::StatusOr<std::vector<std::string_view>> AddSchema(
+      const boost::json::value& schema, bool is_strict);
 
   // Both return null if the keyword is absent.
   const boost::json::value* Find(std::string_view name) const;
   const boost::json::value* Take(std::string_view name);
+  // Takes allOf, anyOf or oneOf. The array is null without any.
+  std::pair<std::string_view, const boost::json::array*> TakeBranches();
 
   // Returns the types to generate. Without `type`, the keywords select them.
   int SelectTypes() const;
   int types() const { return types_; }
 
-  // The property that tells the branches of a oneOf apart. It is generated even
-  // if it is optional.
-  std::optional<std::string_view> tag_name() const { return tag_name_; }
-  void set_tag_name(std::string_view name) { tag_name_ = name; }
+  // A tag is a property that tells the branches of a oneOf apart. It is
+  // generated even if it is optional.
+  bool IsTag(std::string_view name) const { return tag_names_.contains(name); }
+  void AddTag(std::string_view name) { tag_names_.insert(name); }
 
   // Returns `minimum_name` and `maximum_name`, such as minItems and maxItems.
   absl::StatusOr<std::pair<int, int>> GetCountRange(
       std::string_view minimum_name, std::string_view maximum_name) const;
   NumberRange GetNumberRange() const;
-  // Returns `pattern`, and the pattern of `format`.
-  std::vector<std::string> GetPatterns() const;
+  // Its values are valid both exactly and if they are parsed as doubles.
+  wire::DecimalRange GetDecimalRange() const;
+  absl::StatusOr<StringRule> GetStringRule() const;
 
-  // Returns the literals of `enum` or `const` that the other keywords allow.
-  absl::StatusOr<std::vector<std::string>> ListEnumLiterals() const;
+  bool HasEnum() const {
+    return Find("enum") != nullptr || Find("const") != nullptr;
+  }
+  // Returns the values of `enum` or `const` that the other keywords allow, at
+  // least one. `matches_string` applies GetStringRule().
+  absl::StatusOr<std::vector<const boost::json::value*>> ListEnumValues(
+      absl::FunctionRef<absl::StatusOr<bool>(std::string_view)> matches_string)
+      const;
 
  private:
   absl::Status AddTypes(const boost::json::value& names);
-  absl::Status AddKeyword(std::string_view name,
-                          const boost::json::value& value, bool is_strict);
+  // Returns false if the keyword is ignored.
+  absl::StatusOr<bool> AddKeyword(std::string_view name,
+                                  const boost::json::value& value,
+                                  bool is_strict);
 
   int types_;
-  std::optional<std::string_view> tag_name_;
+  std::set<std::string_view> tag_names_;
   std::map<std::string_view, const boost::json::value*> values_;
 };
 

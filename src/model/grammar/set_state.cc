@@ -30,17 +30,25 @@ bool StartsCanonicalEscape(std::string_view text) {
 }  // namespace
 
 SetState::SetState(const wire::Grammar& grammar, const wire::GrammarNode& node)
-    : node_(&node),
+    : grammar_(&grammar),
+      node_(&node),
       item_(&grammar.nodes(node.children(0))),
-      automaton_(item_->kind() == wire::GrammarNode::STRING &&
-                         item_->has_automaton()
-                     ? &grammar.automata(item_->automaton())
-                     : nullptr),
+      automaton_(FindAutomaton(grammar, *item_)),
       earlier_elements_(std::make_shared<std::set<std::string>>()) {}
 
 SetState::Result SetState::ConsumeByte(int byte, bool is_closing) {
-  if (std::exchange(allows_space_, false) && byte == ' ')
+  if (std::exchange(follows_comma_, false) && byte == ' ' &&
+      grammar_->version() == 0) {
     return Result::kContinued;
+  }
+  if (space_.ConsumeByte(*grammar_, byte) &&
+      (text_.empty() || IsNewElement(text_, element_))) {
+    has_trailing_space_ = !text_.empty();
+    return Result::kContinued;
+  }
+  space_ = {};
+  if (std::exchange(has_trailing_space_, false) && byte != ',' && byte != ']')
+    return Result::kRejected;
   const int64_t count = std::ssize(*earlier_elements_);
   const int64_t max_count = is_closing ? node_->minimum() : node_->maximum();
   const bool is_empty = count == 0 && text_.empty();
@@ -54,7 +62,7 @@ SetState::Result SetState::ConsumeByte(int byte, bool is_closing) {
     elements->insert(std::exchange(text_, {}));
     earlier_elements_ = std::move(elements);
     element_ = {};
-    allows_space_ = true;
+    follows_comma_ = true;
   } else {
     text_ += static_cast<char>(byte);
     if ((is_empty && max_count == 0) || !ConsumeLastByte(text_, element_))
@@ -83,6 +91,8 @@ bool SetState::ConsumeLastByte(const std::string& text,
   if (item_->kind() == wire::GrammarNode::LITERALS) return true;
   if (item_->kind() == wire::GrammarNode::NUMBER)
     return element.number.ConsumeByte(*item_, byte);
+  if (item_->kind() == wire::GrammarNode::DECIMAL)
+    return element.decimal.ConsumeByte(item_->range(), byte);
   if (text.size() == 1) return byte == '"';
   if (element.is_closed) return false;
   if ((byte == '\\' || element.escape_size > 0) &&
@@ -101,6 +111,8 @@ bool SetState::IsNewElement(const std::string& text,
   const bool is_complete =
       item_->kind() == wire::GrammarNode::LITERALS
           ? std::ranges::binary_search(item_->literals(), text)
+      : item_->kind() == wire::GrammarNode::DECIMAL
+          ? element.decimal.IsComplete(item_->range())
           : element.is_closed || element.number.IsComplete(*item_);
   return is_complete && !earlier_elements_->contains(text);
 }

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "model/grammar/decimal_state.h"
 #include "model/grammar/scalar_states.h"
 
 namespace moeserve {
@@ -33,6 +34,7 @@ class SetState {
   struct Element {
     StringState string;
     NumberState number;
+    DecimalState decimal;
     int escape_size = 0;  // The bytes of an incomplete escape.
     bool is_closed = false;
   };
@@ -44,13 +46,16 @@ class SetState {
   // `text` is unchanged on return.
   bool CanComplete(std::string& text, const Element& element) const;
 
+  const wire::Grammar* grammar_;
   const wire::GrammarNode* node_;
   const wire::GrammarNode* item_;
   const wire::CharacterAutomaton* automaton_;  // Null if the item has none.
   std::shared_ptr<const std::set<std::string>> earlier_elements_;
   std::string text_;  // Of the current element.
   Element element_;
-  bool allows_space_ = false;
+  bool follows_comma_ = false;
+  SpaceState space_;
+  bool has_trailing_space_ = false;  // After the current element.
 };
 
 }  // namespace moeserve

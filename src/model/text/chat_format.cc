@@ -15,10 +15,12 @@ struct BuiltInFormat {
   std::string_view name;
   uint64_t template_checksum;  // Of the template that it was tested against.
   std::string_view text;
+  // Also starts calls. Not in `text`, which model directories already store.
+  std::string_view other_text_marker;
 };
 
 // Granite's default system message omits the template's line with today's date.
-// Its 1B model writes the text marker, although the prompt names the token.
+// Its 1B model writes two text markers, although the prompt names the token.
 constexpr std::array<BuiltInFormat, 3> kBuiltInFormats = {{
     {"chatml", 0, R"({
       "system": ["<|im_start|>system\n", "<|im_end|>\n"],
@@ -45,7 +47,8 @@ constexpr std::array<BuiltInFormat, 3> kBuiltInFormats = {{
         "result": ["<|start_of_role|>tool<|end_of_role|>", "<|end_of_text|>\n"],
         "markers": ["<|tool_call|>", "<tool_call>"],
         "calls": ["[{\"name\": \"", "\", \"arguments\": ", "}, {\"name\": \"",
-                  "}]"]}})"},
+                  "}]"]}})",
+     "<function_call>"},
     {"qwen3", 0,
      R"({
       "system": ["<|im_start|>system\n", "<|im_end|>\n"],
@@ -184,12 +187,18 @@ class ChatFormatReader {
       if (symbols.size() == 1 && IsControlSymbol(symbols[0]) &&
           !syntax.marker) {
         syntax.marker = symbols[0] - kFirstControlSymbol;
-      } else if (marker.starts_with('<') && syntax.text_marker.empty() &&
-                 IsAsciiText(symbols + syntax.prefix)) {
-        syntax.text_marker = marker;
+      } else if (marker.starts_with('<') &&
+                 IsAsciiText(symbols + syntax.prefix) &&
+                 std::ranges::count_if(markers, [&](const std::string& other) {
+                   return other.starts_with(marker);
+                 }) == 1) {
+        (syntax.text_marker.empty()
+             ? syntax.text_marker
+             : syntax.other_text_markers.emplace_back()) = marker;
       } else {
         return absl::InvalidArgumentError(fmt::format(
-            "markers may have one special token, and one text that starts "
+            "markers may have one special token, and texts of which none "
+            "starts another, and each starts "
             "with < and is ASCII, as calls[0] must then be; got {:.80}",
             marker));
       }
@@ -249,6 +258,13 @@ absl::StatusOr<ChatFormat> ParseChatFormat(
   ASSIGN_OR_RETURN(const json::value root, ParseJson(text));
   absl::StatusOr<ChatFormat> format =
       ChatFormatReader(special_tokens).Read(root);
+  for (const BuiltInFormat& built_in : kBuiltInFormats) {
+    if (format.ok() && !built_in.other_text_marker.empty() &&
+        root == json::parse(built_in.text)) {
+      format->tools->call_syntax.other_text_markers.emplace_back(
+          built_in.other_text_marker);
+    }
+  }
   if (format.ok()) return format;
   return absl::InvalidArgumentError("the chat format is invalid: " +
                                     std::string(format.status().message()));

@@ -21,8 +21,11 @@ OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
   if (request.grammar->has_tool_calls() && tokenizer.tool_format() != nullptr) {
     tool_call_marker_ = tokenizer.tool_format()->call_syntax.marker;
     marker_finder_.emplace(request.grammar->message());
+    only_tool_name_ = request.grammar->message().only_tool_name();
   }
-  if (request.grammar->message().has_free_text()) return;
+  may_stop_in_marker_ = request.grammar->message().version() == 0;
+  has_free_text_ = request.grammar->message().has_free_text();
+  if (has_free_text_) return;
   stop_strings_.clear();
   stop_tokens_.clear();
   ignore_eos_ = false;
@@ -42,11 +45,15 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
     finish_reason_ = FinishReason::kLength;
   }
 
-  std::string text = std::exchange(withheld_text_, {});
   const std::string_view bytes =
       is_stop_token ? "" : tokenizer_->GetBytes(token);
   const bool has_text_marker = !tool_call_parser_ && marker_finder_ &&
                                marker_finder_->ConsumeBytes(bytes);
+  // Content with a format has no part of an abandoned marker.
+  if (!has_free_text_ && marker_finder_ && marker_finder_->match().empty())
+    partial_marker_.clear();
+  std::string text =
+      std::exchange(withheld_text_, {}) + std::exchange(partial_marker_, {});
   const bool starts_calls =
       has_text_marker || (!tool_call_parser_ && token == tool_call_marker_);
   const bool is_last = finish_reason_ != FinishReason::kNone || starts_calls;
@@ -60,24 +67,38 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
 
   // `text` ends with these bytes, because they were withheld.
   const size_t match_size = marker_finder_ ? marker_finder_->match().size() : 0;
-  if (has_text_marker) text.resize(text.size() - match_size);
   const bool may_stop = token_count_ > min_token_count_;
+  if (may_stop && may_stop_in_marker_ && !has_text_marker &&
+      TruncateAtStopString(text)) {
+    finish_reason_ = FinishReason::kStop;
+  } else if (has_text_marker || !is_last ||
+             (!has_free_text_ && !starts_calls)) {
+    // Otherwise the start of a marker has turned out to be free text.
+    partial_marker_ = text.substr(text.size() - match_size);
+    text.resize(text.size() - match_size);
+  }
   if (may_stop && TruncateAtStopString(text))
     finish_reason_ = FinishReason::kStop;
+  if (is_last || finish_reason_ != FinishReason::kNone) partial_marker_.clear();
   std::vector<ToolCallDelta> deltas;
   if (starts_calls) {
     const ToolCallSyntax& syntax = tokenizer_->tool_format()->call_syntax;
-    tool_call_parser_.emplace(syntax);
+    tool_call_parser_.emplace(syntax, only_tool_name_);
     stop_tokens_.clear();
     ignore_eos_ = false;
     if (has_text_marker) {
       deltas = ParseToolCalls(
-          token, marker_finder_->match().substr(syntax.text_marker.size()));
+          token, marker_finder_->match().substr(marker_finder_->marker_size()));
     }
   } else if (finish_reason_ == FinishReason::kNone) {
-    const size_t released_size =
-        text.size() -
-        std::max(match_size, may_stop ? GetPartialMatchSize(text) : 0);
+    size_t released_size = text.size();
+    if (may_stop && may_stop_in_marker_) {
+      const std::string whole_text = text + partial_marker_;
+      released_size = std::min(
+          released_size, whole_text.size() - GetPartialMatchSize(whole_text));
+    } else if (may_stop) {
+      released_size -= GetPartialMatchSize(text);
+    }
     withheld_text_.assign(text, released_size);
     text.resize(released_size);
   }

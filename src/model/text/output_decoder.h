@@ -38,12 +38,12 @@ class OutputDecoder {
   // Requires finish_reason() == FinishReason::kNone.
   DecodedToken DecodeToken(TokenId token);
 
-  // The text that may begin a stop string or a marker. It ends a cancelled
-  // output.
+  // The text that may begin a stop string. It ends a cancelled output.
   const std::string& withheld_text() const { return withheld_text_; }
-  // Also counts the bytes of an incomplete character or tool name.
+  // Also counts the bytes of an incomplete character, marker or tool name.
   size_t GetWithheldByteCount() const {
-    return withheld_text_.size() + utf8_decoder_.incomplete_byte_count() +
+    return withheld_text_.size() + partial_marker_.size() +
+           utf8_decoder_.incomplete_byte_count() +
            (tool_call_parser_ ? tool_call_parser_->incomplete_name_size() : 0);
   }
 
@@ -71,10 +71,14 @@ class OutputDecoder {
   bool is_prompt_only_;
   std::optional<TokenId> tool_call_marker_;
   std::optional<TextMarkerFinder> marker_finder_;
+  std::string only_tool_name_;
+  bool has_free_text_ = true;
+  bool may_stop_in_marker_ = false;  // Only with a grammar of version 0.
 
   Utf8Decoder utf8_decoder_;
   std::optional<ToolCallParser> tool_call_parser_;  // From the marker on.
   std::string withheld_text_;
+  std::string partial_marker_;  // Follows `withheld_text_`.
   int token_count_ = 0;
   FinishReason finish_reason_ = FinishReason::kNone;
 };

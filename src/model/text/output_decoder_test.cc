@@ -2,8 +2,11 @@
 
 #include <random>
 
+#include "absl/strings/str_join.h"
 #include "gmock/gmock.h"
 #include "gtest/gtest.h"
+#include "model/grammar/output_grammar.h"
+#include "model/text/chat_format.h"
 #include "model/text/tokenizer_testing.h"
 
 namespace moeserve {
@@ -87,6 +90,55 @@ TEST(OutputDecoderTest, ReleasesWithheldTextWithLastToken) {
       {.max_tokens = 2, .stop_strings = {"ne two th"}}, Encode(" one two"));
   EXPECT_THAT(output.texts, ElementsAre(" o", "ne two"));
   EXPECT_EQ(output.finish_reason, FinishReason::kLength);
+}
+
+// Returns a request with a tool, whose calls start with "<c_c>".
+GenerationRequest MakeTextMarkerRequest(std::string stop_string, int version) {
+  const boost::json::value schema = true;
+  wire::Grammar message =
+      CompileOutputGrammar(
+          {.tools = {{"f", {"", &schema}}}},
+          {.tool_call_syntax = ToolCallSyntax{.text_marker = "<c_c>"}})
+          .value()
+          ->message();
+  message.set_version(version);
+  return {.max_tokens = 9,
+          .stop_strings = {std::move(stop_string)},
+          .grammar = Grammar::Create(message).value()};
+}
+
+TEST(OutputDecoderTest, StopStringAppliesToAMarkerOnlyOnceItIsText) {
+  const auto decode = [](const char* stop_string, const char* text,
+                         int version = kGrammarVersion) {
+    const DecodedOutput output = DecodeUntilFinished(
+        MakeTextMarkerRequest(stop_string, version), EncodeAsByteTokens(text));
+    return absl::StrJoin(output.texts, "") +
+           (output.finish_reason == FinishReason::kStop ? " STOP" : "");
+  };
+
+  EXPECT_EQ(decode("_", "a<c_c>"), "a");
+  EXPECT_EQ(decode("a<", "a<c_c>"), "a");
+  EXPECT_EQ(decode("_", "a<c_cx"), "a<c STOP");
+  EXPECT_EQ(decode("a<", "ba<cx"), "b STOP");
+  EXPECT_EQ(decode("_", "a<c_c>", /*version=*/0), "a<c STOP");
+}
+
+TEST(OutputDecoderTest, CancelledOutputLacksTheStartOfAMarker) {
+  OutputDecoder decoder(GetTestTokenizer(),
+                        MakeTextMarkerRequest("a<c_x", kGrammarVersion));
+  for (const TokenId token : EncodeAsByteTokens("a<c"))
+    decoder.DecodeToken(token);
+
+  EXPECT_EQ(decoder.withheld_text(), "a");
+}
+
+TEST(OutputDecoderTest, GraniteFormatHasASecondTextMarker) {
+  const auto format =
+      ParseChatFormat(GetBuiltInChatFormat("granite-3.1"),
+                      {{"<|end_of_text|>", 0}, {"<|tool_call|>", 1}});
+
+  EXPECT_THAT(format.value().tools->call_syntax.other_text_markers,
+              ElementsAre("<function_call>"));
 }
 
 TEST(OutputDecoderTest, JoinsSplitCharacter) {

@@ -189,7 +189,7 @@ TokenFilter Tokenizer::MakeFilter(
     std::shared_ptr<const Grammar> grammar) const {
   if (!grammar) return nullptr;
   return std::bind_front(
-      &GrammarMatcher::ComputeMask,
+      &GrammarMatcher::ComputeAllowedTokens,
       std::make_shared<GrammarMatcher>(std::move(grammar), GetTokenIndex()));
 }
 

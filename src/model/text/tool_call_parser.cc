@@ -12,6 +12,13 @@ void ApplyToolCallDelta(const ToolCallDelta& delta,
 
 void ToolCallParser::ConsumeSymbol(Symbol symbol,
                                    std::vector<ToolCallDelta>& deltas) {
+  if (!only_tool_name_.empty() && !is_in_arguments_ &&
+      skipped_count_ == kNameKeyText.size() && symbol == kArgumentsKeyText[0]) {
+    deltas.push_back({call_count_++, only_tool_name_});
+    skipped_count_ = kArgumentsKeyText.size();
+    is_in_arguments_ = true;
+    is_name_last_ = true;
+  }
   if (skipped_count_ > 0) {
     --skipped_count_;
     return;
@@ -32,6 +39,9 @@ void ToolCallParser::ConsumeSymbol(Symbol symbol,
   if (symbol == '{') ++object_depth_;
   if (symbol == '}' && --object_depth_ == 0) {
     skipped_count_ = syntax_->separator.size();
+    if (std::exchange(is_name_last_, false))
+      skipped_count_ +=
+          std::ssize(kLastNameKeyText) + std::ssize(only_tool_name_) + 1;
     is_in_arguments_ = false;
   }
 }

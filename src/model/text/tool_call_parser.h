@@ -3,6 +3,7 @@
 
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "model/grammar/tool_call_syntax.h"
@@ -33,9 +34,11 @@ void ApplyToolCallDelta(const ToolCallDelta& delta,
 // syntax, so its fixed parts are skipped by their size.
 class ToolCallParser {
  public:
-  // `syntax` must outlive the parser.
-  explicit ToolCallParser(const ToolCallSyntax& syntax)
-      : syntax_(&syntax), skipped_count_(syntax.prefix.size()) {}
+  // `syntax` must outlive the parser. `only_tool_name` is that of the grammar.
+  ToolCallParser(const ToolCallSyntax& syntax, std::string only_tool_name)
+      : syntax_(&syntax),
+        only_tool_name_(std::move(only_tool_name)),
+        skipped_count_(syntax.prefix.size()) {}
 
   // Merges what `symbol` adds into `deltas`.
   void ConsumeSymbol(Symbol symbol, std::vector<ToolCallDelta>& deltas);
@@ -45,10 +48,12 @@ class ToolCallParser {
 
  private:
   const ToolCallSyntax* syntax_;
+  std::string only_tool_name_;
   int skipped_count_;  // Fixed symbols that come next.
   int call_count_ = 0;
   std::string name_;
   bool is_in_arguments_ = false;
+  bool is_name_last_ = false;  // In the current call.
   bool is_in_string_ = false;
   bool is_escaped_ = false;
   int object_depth_ = 0;

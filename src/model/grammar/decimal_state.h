@@ -1,0 +1,69 @@
+#ifndef MOESERVE_MODEL_GRAMMAR_DECIMAL_STATE_H_
+#define MOESERVE_MODEL_GRAMMAR_DECIMAL_STATE_H_
+
+#include <cstdint>
+#include <string>
+
+#include "model/grammar/grammar.pb.h"
+
+namespace moeserve {
+
+// Returns true if `range` has at least `count` values.
+bool HasValueCount(const wire::DecimalRange& range, int count);
+
+// Returns whether `left` is less than `right`.
+bool IsLess(const wire::DecimalValue& left, const wire::DecimalValue& right);
+
+// The progress within a DECIMAL node. It consumes a byte only if the number can
+// still be completed, by exact arithmetic.
+//
+// An exponent can bring almost any digits into a range, and a model that has
+// written an invalid number would be forced to add one. So a discrete value is
+// either in scientific notation or starts like a valid value without an
+// exponent: the integer 50.5 ends as 50.0, and not as 50.5e1.
+class DecimalState {
+ public:
+  bool ConsumeByte(const wire::DecimalRange& range, int byte);
+  bool IsComplete(const wire::DecimalRange& range) const;
+
+ private:
+  enum class Phase : uint8_t {
+    kStart,
+    kSign,
+    kInteger,
+    kPoint,
+    kFraction,
+    kExponentStart,
+    kExponentSign,
+    kExponent
+  };
+
+  // Empty if `first` exceeds `last`.
+  struct ExponentRange {
+    int first = 1;
+    int last = 0;
+  };
+
+  bool ConsumeDigit(const wire::DecimalRange& range, int byte);
+  bool ConsumeExponentByte(int byte);
+  DecimalState AppendDigit(int byte) const;
+  // These two apply before the exponent.
+  bool CanComplete(const wire::DecimalRange& range) const;
+  bool CanReachRange(const wire::DecimalRange& range,
+                     bool allows_exponent) const;
+  // Returns the exponents with which the digits so far are a value of `range`.
+  ExponentRange ComputeExponents(const wire::DecimalRange& range) const;
+
+  std::string digits_;  // Without leading zeros.
+  int integer_digit_count_ = 0;
+  int fraction_digit_count_ = 0;
+  ExponentRange exponents_;  // The valid magnitudes, once the sign is known.
+  int exponent_ = 0;
+  int8_t exponent_zero_count_ = 0;
+  Phase phase_ = Phase::kStart;
+  bool is_negative_ = false;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_MODEL_GRAMMAR_DECIMAL_STATE_H_

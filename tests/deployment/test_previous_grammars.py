@@ -1,0 +1,73 @@
+"""A request keeps the grammar of the release that accepted it."""
+
+import contextlib
+import json
+import subprocess
+
+import psutil
+import pytest
+
+from harness.constraints import PERSON_SCHEMA, make_format_fields, make_object_schema, make_tools
+from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes
+from harness.program import PREVIOUS_BINARY, wait_until
+
+CHAT = {"messages": [{"role": "user", "content": "Describe someone."}], "max_tokens": 300}
+SCHEMA = make_object_schema(
+    person=PERSON_SCHEMA, number={"type": "number", "minimum": 0}, any={"type": "object"},
+    url={"type": "string", "format": "uri"},
+    tags={"type": "array", "uniqueItems": True, "minItems": 3, "items": {"type": "string"}})
+BODIES = [CHAT | make_format_fields(SCHEMA) | {"seed": 1},
+          CHAT | make_format_fields(SCHEMA) | {"tools": make_tools(), "temperature": 0},
+          CHAT | {"tools": make_tools(), "tool_choice": "required", "seed": 2}]
+
+
+def is_serving(client):
+    with contextlib.suppress(ConnectionRefusedError):
+        return client.complete(SHORT_BODY).status == 200
+
+
+@contextlib.contextmanager
+def run_previous_gateway(cluster):
+    """Replaces the first gateway."""
+    gateway = cluster.get_processes("gateway")[0]
+    kill_processes([gateway["pid"]])
+    wait_until(lambda: not psutil.pid_exists(gateway["pid"]), "the gateway's exit")
+    with subprocess.Popen([PREVIOUS_BINARY, *gateway["command"][1:]]) as process:
+        try:
+            client = cluster.make_client()
+            wait_until(lambda: is_serving(client), "a completion")
+            yield client
+        finally:
+            process.kill()
+
+
+def run_previous_reference(cluster, body):
+    return json.loads(subprocess.check_output(
+        [PREVIOUS_BINARY, "reference", "--model-dir", cluster.read_description()["model_dir"]],
+        input=json.dumps(body) + "\n", text=True))
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs `make build/previous/moeserve`")
+def test_request_of_the_previous_release_is_resumed_and_repeated(start_cluster):
+    cluster = start_cluster(no_restart=True, no_pinning=True, gateways=2,
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client(gateway=1)
+
+    with run_previous_gateway(cluster) as previous_client:
+        for index, body in enumerate(BODIES):
+            headers = {"Idempotency-Key": str(index)}
+            stream = previous_client.open_stream(body, headers).read_tokens(3)
+            stream.close()
+
+            resumed = client.resume_stream(stream.request_id, 2).read_to_end()
+            repeated = client.open_stream(body, headers).read_to_end()
+
+            expected = run_previous_reference(cluster, body)["token_ids"]
+            assert stream.token_ids + resumed.token_ids == repeated.token_ids == expected
+            assert client.complete(body | {"stream": True, "seed": 9}, headers).status == 409
+
+        # The previous release refuses a newer grammar, and the request stays intact.
+        stream = client.open_stream(BODIES[0]).read_tokens(3)
+        assert previous_client.request(
+            "GET", f"/v1/requests/{stream.request_id}/stream").status == 500
+        assert stream.read_to_end().token_ids == cluster.run_reference(BODIES[:1])[0]["token_ids"]
