@@ -1,5 +1,6 @@
 """A conversation pays once for each position, whatever the orchestrators still have."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +8,7 @@ import pytest
 
 from harness.choices import join_choices
 from harness.expectations import assert_usage, count_expert_calls
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import (NO_ADMISSION_LIMITS, freeze_processes, kill_processes, wait_for_record,
                           wait_for_status)
 from harness.program import wait_until
@@ -129,3 +131,56 @@ def test_body_that_is_delivered_in_a_ledger_outage_is_paid_once(start_cluster, i
 
     assert get_cached_count(response.result()) == 279
     assert wait_for_record(client, request_id, "completed")["usage"]["completion_tokens"] == 80
+
+
+def open_slow_stream(start_cluster):
+    """Returns a cluster without a prefix cache, and a long stream of its gateway 0."""
+    cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
+                            orchestrator_flag=NO_CACHE_FLAGS)
+    return cluster, cluster.make_client().open_stream(BODY | {"prompt": PROMPT, "max_tokens": 3000})
+
+
+@mark_known_issue("a spool has only the hash of all delivered tokens")
+def test_part_of_an_output_that_only_a_spool_has_reported_is_paid_once(start_cluster):
+    cluster, stream = open_slow_stream(start_cluster)
+    client = cluster.make_client(gateway=1)
+    with cluster.freeze_postgres():
+        stream.read_tokens(150)
+        kill_processes(cluster.get_pids("gateway")[:1])
+
+    body = {"prompt": PROMPT + stream.token_ids[:100] + MESSAGE, "max_tokens": 1}
+    cached_count = get_cached_count(wait_for_status(client, body, 200))
+
+    stream.close()
+    with check_known_issue():
+        assert cached_count == 300
+
+
+@mark_known_issue("the ledger cannot know what a silent gateway has delivered")
+def test_tokens_that_are_reported_after_the_lease_are_paid_once(start_cluster):
+    cluster, stream = open_slow_stream(start_cluster)
+    client = cluster.make_client(gateway=1)
+    with contextlib.ExitStack() as pause:
+        with cluster.freeze_postgres():
+            stream.read_tokens(100)
+            pause.enter_context(freeze_processes(cluster.get_pids("gateway")[:1]))
+        body = {"prompt": PROMPT + stream.token_ids + MESSAGE, "max_tokens": 1}
+        cached_count = get_cached_count(wait_for_status(client, body, 200))
+
+    stream.close()
+    with check_known_issue():
+        assert cached_count >= 299
+
+
+@mark_known_issue("a lookup compares at most 256 requests")
+def test_oldest_of_many_answers_to_one_prompt_is_paid_once(start_cluster):
+    client = start_cluster(orchestrator_flag=NO_CACHE_FLAGS).create_tenant(
+        expert_calls_per_second=None)
+    reply = generate_reply(client, {"prompt": PROMPT[:64]})
+    for _ in range(256 // 16):
+        client.complete({"prompt": [PROMPT[:64]] * 16, "max_tokens": 1}).parse_json()
+
+    cached_count = get_cached_count(send_turn(client, PROMPT[:64] + reply + MESSAGE))
+
+    with check_known_issue():
+        assert cached_count == 64 + 39
