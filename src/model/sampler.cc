@@ -195,15 +195,13 @@ SampledToken SampleToken(std::span<const float> logits,
     // Logits that are not finite can select a padding token.
     return std::min(token, vocabulary_size - 1);
   };
-  const auto [mask, fallback_mask] =
+  const auto [mask, get_second_mask] =
       options.filter ? options.filter(previous_tokens) : AllowedTokens();
-  SampledToken result;
-  if (fallback_mask.empty()) {
-    result.token = select_token(mask);
-  } else {
-    result.token = select_token({});
-    if ((mask[result.token / 64] >> result.token % 64 & 1) == 0)
-      result.token = select_token(fallback_mask);
+  SampledToken result{.token = get_second_mask ? select_token({})
+                                               : select_token(mask)};
+  if (get_second_mask) {
+    const std::span<const uint64_t> second_mask = get_second_mask(result.token);
+    if (!second_mask.empty()) result.token = select_token(second_mask);
   }
   if (options.top_logprob_count) {
     SetLogprobs(logits, vocabulary_size, logits[first_token],

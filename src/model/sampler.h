@@ -45,9 +45,9 @@ struct ExtendedSamplingOptions {
 struct AllowedTokens {
   // A bit for each token, set if it is allowed. Empty if all are.
   std::span<const uint64_t> mask;
-  // Unless this subset is empty, a token is first drawn from all tokens. If
-  // `mask` lacks it, another is drawn from the subset.
-  std::span<const uint64_t> fallback_mask;
+  // If set, `mask` is unused, and a token is first drawn from all tokens. This
+  // returns an empty span to keep it, or the mask of a second draw.
+  std::function<std::span<const uint64_t>(TokenId)> get_second_mask;
 };
 
 // Returns the tokens that may follow `output`. It serves one output, on one

@@ -175,10 +175,12 @@ TEST(SamplerTest, AdjustsTheTokenButNotItsLogprob) {
 
 TEST(SamplerTest, UnmaskedTokenDecidesWhetherTheFallbackApplies) {
   const auto sample_token = [](const std::vector<float>& logits) {
-    static constexpr uint64_t kMask[kSamplingBlockSize / 64] = {0b110};
-    static constexpr uint64_t kFallbackMask[kSamplingBlockSize / 64] = {0b100};
-    const auto filter = [](auto) {
-      return AllowedTokens{kMask, kFallbackMask};
+    static constexpr uint64_t kMask[kSamplingBlockSize / 64] = {0b100};
+    const auto get_second_mask = [](TokenId token) {
+      return token == 1 ? std::span<const uint64_t>() : kMask;
+    };
+    const auto filter = [&](auto) {
+      return AllowedTokens{{}, get_second_mask};
     };
     return SampleToken(logits, {.temperature = 0, .filter = filter}, {}).token;
   };

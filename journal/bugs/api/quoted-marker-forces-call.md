@@ -8,6 +8,8 @@
 
 **Fix.** The calls start with the two bytes after the marker, `[{`. A quoted marker and `<tool_call>[]` stay text.
 
-**Cost.** A call whose model writes other whitespace right after the marker is content.
+**Failed attempt.** That alone returned 1 of 17 calls as content, because Granite sometimes omits the `[`. A token that follows the marker with other JSON punctuation is now drawn again from the format's text.
 
-**Tests.** `TextMarkerFinderTest.QuotedMarkerAndEmptyListStartNoCall`, `test_text_marker_starts_calls_only_where_the_grammar_allows_them`.
+**Cost.** A call whose model writes a token of only whitespace right after the marker is content.
+
+**Tests.** `GrammarMatcherTest.RedrawsATokenThatMisspellsTheOpeningOfACall`, `TextMarkerFinderTest.QuotedMarkerAndEmptyListStartNoCall`, `test_text_marker_starts_calls_only_where_the_grammar_allows_them`.

@@ -34,6 +34,16 @@ void RemoveTokensIf(const TokenMask& candidates,
   }
 }
 
+// Adds each token with which `text` starts.
+void AddPrefixTokens(const TokenIndex& index, std::string_view text,
+                     TokenMask& mask) {
+  index.all_tokens_by_byte().AddAcceptedTokens(
+      mask, [text](int depth, int byte) {
+        return depth < text.size() &&
+               static_cast<unsigned char>(text[depth]) == byte;
+      });
+}
+
 void UniteMasks(const TokenMask& source, TokenMask& target) {
   std::ranges::transform(source, target, target.begin(), std::bit_or());
 }
@@ -107,20 +117,40 @@ std::span<const uint64_t> GrammarMatcher::ComputeMask(
 AllowedTokens GrammarMatcher::ComputeAllowedTokens(
     std::span<const TokenId> output) {
   const std::span<const uint64_t> mask = ComputeMask(output);
-  if (!is_undecided_) return {mask};
-  undecided_mask_.assign(mask.begin(), mask.end());
+  const bool is_in_marker = is_in_free_text_ &&
+                            grammar_->message().version() > 0 &&
+                            !marker_finder_.match().empty();
+  if (!is_undecided_ && !is_in_marker) return {mask};
+  first_mask_.assign(mask.begin(), mask.end());
+  return {first_mask_,
+          std::bind_front(&GrammarMatcher::ComputeSecondMask, this)};
+}
+
+std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(TokenId token) {
+  if (is_undecided_ && token < index_.vocabulary_size() &&
+      (first_mask_[token / 64] >> token % 64 & 1) != 0) {
+    return {};
+  }
+  const std::string rest = marker_finder_.CorrectOpening(
+      token < index_.vocabulary_size() ? index_.GetBytes(token) : "");
+  if (!rest.empty()) {
+    second_mask_.assign(index_.GetPlainTokens(0).size(), 0);
+    AddPrefixTokens(index_, rest, second_mask_);
+    return second_mask_;
+  }
+  if (!is_undecided_) return {};
   const std::span<const uint64_t> content_mask =
       GrammarMatcher(grammar_, index_, grammar_->message().content_root())
           .ComputeMask({});
-  content_mask_.assign(content_mask.begin(), content_mask.end());
-  const auto continues_marker = [this](TokenId token) {
+  second_mask_.assign(content_mask.begin(), content_mask.end());
+  const auto continues_marker = [this](TokenId candidate) {
     TextMarkerFinder finder = marker_finder_;
-    finder.ConsumeBytes(index_.GetBytes(token));
+    finder.ConsumeBytes(index_.GetBytes(candidate));
     return !finder.match().empty();
   };
-  if (!output.empty())
-    RemoveTokensIf(content_mask_, continues_marker, content_mask_);
-  return {undecided_mask_, content_mask_};
+  if (token_count_ > 0)
+    RemoveTokensIf(second_mask_, continues_marker, second_mask_);
+  return second_mask_;
 }
 
 std::pair<const NodeMessage*, const StringState*> GrammarMatcher::FindString(
@@ -398,13 +428,8 @@ void GrammarMatcher::RemoveTokensOfUsedKeys(const MemberState& member,
   const std::vector<std::string_view> suffixes = member.ListBlockingSuffixes();
   if (suffixes.empty()) return;
   TokenMask candidates(mask.size());
-  for (const std::string_view suffix : suffixes) {
-    index_.all_tokens_by_byte().AddAcceptedTokens(
-        candidates, [suffix](int depth, int byte) {
-          return depth < suffix.size() &&
-                 static_cast<unsigned char>(suffix[depth]) == byte;
-        });
-  }
+  for (const std::string_view suffix : suffixes)
+    AddPrefixTokens(index_, suffix, candidates);
   BranchSet from;
   BranchSet to;
   const auto is_rejected = [&](TokenId token) {

@@ -35,8 +35,10 @@ class GrammarMatcher {
   // last call. The result is valid until the thread's next call.
   std::span<const uint64_t> ComputeMask(std::span<const TokenId> output);
 
-  // As ComputeMask(), with content as the fallback until the output has started
-  // either that or a tool call. The content then ignores an abandoned marker.
+  // As ComputeMask(), but the unmasked token decides whether a call starts. If
+  // it starts one with other JSON punctuation than the grammar's, it is drawn
+  // again. So is one that starts neither a call nor the format, after which the
+  // content ignores an abandoned marker. The result refers to the matcher.
   AllowedTokens ComputeAllowedTokens(std::span<const TokenId> output);
 
   size_t frame_count() const { return current_.frame_count; }
@@ -93,6 +95,7 @@ class GrammarMatcher {
   std::pair<const wire::GrammarNode*, const StringState*> FindString(
       const Branch& branch) const;
 
+  std::span<const uint64_t> ComputeSecondMask(TokenId token);
   void StartAtNode(int root);
   void ConsumeToken(TokenId token);
   void RemoveUnusedFrames();
@@ -125,8 +128,8 @@ class GrammarMatcher {
   // The last result of AddPlainTokens() for a pattern, and its arguments.
   TokenMask pattern_mask_;
   std::tuple<const wire::CharacterAutomaton*, int, int64_t> pattern_key_;
-  TokenMask undecided_mask_;
-  TokenMask content_mask_;
+  TokenMask first_mask_;
+  TokenMask second_mask_;
 };
 
 }  // namespace moeserve

@@ -165,6 +165,32 @@ TEST(GrammarMatcherTest, ConstrainsFreeTextFromTheMarkerOn) {
               ElementsAre(kTestEndToken));
 }
 
+TEST(GrammarMatcherTest, RedrawsATokenThatMisspellsTheOpeningOfACall) {
+  const TokenIndex index(MakeTestVocabulary(0));
+  const boost::json::value schema = true;
+  for (const bool has_format : {false, true}) {
+    OutputSpecification specification{.tools = {{"f", {"", &schema}}}};
+    if (has_format) specification.content = {"", &schema};
+    ASSERT_OK_AND_ASSIGN(
+        const auto grammar,
+        CompileOutputGrammar(
+            specification,
+            {.end_token = kTestEndToken,
+             .tool_call_syntax = ToolCallSyntax{
+                 .prefix = U"[{", .infix = U"=", .text_marker = "<c>"}}));
+    GrammarMatcher matcher(grammar, index);
+    const auto get_second_mask =
+        matcher.ComputeAllowedTokens(std::vector<TokenId>{'<', 'c', '>'})
+            .get_second_mask;
+
+    EXPECT_TRUE(get_second_mask('[').empty());
+    EXPECT_TRUE(IsTokenAllowed(get_second_mask('{'), '['));
+    EXPECT_FALSE(IsTokenAllowed(get_second_mask('{'), '{'));
+    EXPECT_EQ(IsTokenAllowed(get_second_mask('x'), 'x'), !has_format);
+    EXPECT_EQ(IsTokenAllowed(get_second_mask('x'), '['), !has_format);
+  }
+}
+
 TEST(GrammarMatcherTest, BoundsItsMemory) {
   const TokenIndex index(MakeTestVocabulary(0));
   ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema("{}"));

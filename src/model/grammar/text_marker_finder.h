@@ -52,6 +52,27 @@ class TextMarkerFinder {
     return false;
   }
 
+  // If `bytes` would follow the marker with a JSON object or array that is not
+  // written as in the fixed text, returns the rest of that text after match().
+  // Otherwise returns "".
+  std::string CorrectOpening(std::string_view bytes) const {
+    const std::string text = match_ + std::string(bytes);
+    for (const std::string& opening : openings_) {
+      const size_t size = opening.size() - prefix_size_;
+      if (match_.empty() || opening.find('{', size) == std::string::npos ||
+          !text.starts_with(opening.substr(0, size)) ||
+          opening.starts_with(text)) {
+        continue;
+      }
+      const size_t end = text.find_first_not_of(" \t\r\n[", size);
+      if (end == std::string::npos ? text.find('[', size) != std::string::npos
+                                   : text[end] == '{') {
+        return opening.substr(match_.size());
+      }
+    }
+    return "";
+  }
+
   // The suffix of the output that is a prefix of a marker, or starts with one.
   const std::string& match() const { return match_; }
   size_t marker_size() const { return marker_size_; }  // Of that marker.
