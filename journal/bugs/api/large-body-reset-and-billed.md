@@ -8,6 +8,8 @@ billed 1,056,000 calls. Eight concurrent bodies of 237 MB were all reset and bil
 **Fix.** `BodyBudget` has 15/16 of that memory. A request whose prompt, or certain output, implies a larger body gets 400 `response_too_large` before its accept. Any other body is measured before its
 first byte, and gets the same error without a bill. Large bodies reserve their size from formatting to delivery, and wait for each other.
 
+The first tester's script expected 200. A copy that accepts this refusal shows no record for the 288 MB, and the whole body for 144 MB. The eight concurrent bodies all arrive, with a peak of 990 MiB.
+
 **Rejected.** An upper bound from `max_tokens`: a chat without it would be refused although its answer is short. A reservation from the accept on: it would limit long generations that never coincide.
 
 **Cost.** A large body may wait, in steps of a checkpoint interval. A client that reads one slowly makes the others of over 4 MiB wait, for up to 60 s.
