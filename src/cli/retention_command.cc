@@ -13,12 +13,17 @@ namespace {
 struct RetentionCommandFlags {
   AdminFlags admin;
   RetentionPolicy update;
+  bool should_confirm_clock = false;
 };
 
 absl::Status UpdateAndPrintRetention(const RetentionCommandFlags& flags) {
   ASSIGN_OR_RETURN(postgres::Connection connection, flags.admin.Connect());
   ASSIGN_OR_RETURN(const RetentionPolicy policy,
                    WriteRetentionPolicy(connection, flags.update));
+  if (flags.should_confirm_clock) RETURN_IF_ERROR(ConfirmClock(connection));
+  ASSIGN_OR_RETURN(const std::string warning,
+                   DescribeUnconfirmedClock(connection));
+  if (!warning.empty()) std::cerr << "warning: " << warning << "\n";
   boost::json::array rows;
   for (const RetentionSetting& setting : kRetentionSettings) {
     rows.push_back(
@@ -35,6 +40,9 @@ const CommandRegistration kRetentionCommand(
                     auto flags = std::make_shared<RetentionCommandFlags>();
                     AddAdminFlags(app, flags->admin);
                     AddRetentionFlags(app, flags->update);
+                    app.add_flag("--confirm-clock", flags->should_confirm_clock,
+                                 "State that the ledger's clock is right, "
+                                 "after a downtime or a step of over an hour");
                     return [flags] { return UpdateAndPrintRetention(*flags); };
                   }});
 

@@ -5,6 +5,7 @@
 #include "gtest/gtest-spi.h"
 #include "storage/ledger/ledger_fixture_testing.h"
 #include "storage/ledger/request_store.h"
+#include "storage/ledger/retention_store.h"
 #include "storage/ledger/schema.h"
 
 namespace moeserve {
@@ -19,13 +20,23 @@ class ClockStepTest : public LedgerTest {
                                    paused_until = paused_until - interval '{0}';
       UPDATE availability SET start_time = start_time - interval '{0}',
         last_renewal_time = last_renewal_time - interval '{0}';
+      UPDATE clock_steps SET end_time = end_time - interval '{0}';
       UPDATE leases SET renewed_at = renewed_at - interval '{0}';
       UPDATE streams SET ended_at = ended_at - interval '{0}')",
                                                    step)));
   }
+
+  // Each run of maintenance follows the last one by less than a step.
+  void RunMaintenanceFor(postgres::Connection& connection, int minute_count) {
+    for (int minute = 0; minute < minute_count; minute += 4) {
+      ASSERT_OK(RunMaintenance(connection, options_));
+      StepClock(connection, "4 min");
+    }
+    ASSERT_OK(RunMaintenance(connection, options_));
+  }
 };
 
-TEST_F(ClockStepTest, StepForwardPausesFinalizationAndDeletion) {
+TEST_F(ClockStepTest, StepForwardFinalizesAndDeletesNothingUntilConfirmed) {
   ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
   AcceptItem item{MakeRequest()};
   item.created_time -= 100 * 86400;
@@ -44,9 +55,48 @@ TEST_F(ClockStepTest, StepForwardPausesFinalizationAndDeletion) {
     StepClock(connection, "230 s");
   }
 
+  RunMaintenanceFor(connection, 80);
+  EXPECT_FALSE(ReadUsage(connection, tenant_id_, period).value().is_final);
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM payloads"), 0);  // By now, due.
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM requests"), 1);
+  EXPECT_LT(QueryInteger("SELECT start_time FROM usage_detail"),
+            item.created_time);
+  EXPECT_THAT(DescribeUnconfirmedClock(connection).value(),
+              testing::HasSubstr("--confirm-clock"));
+
+  ASSERT_OK(ConfirmClock(connection));
+
   ASSERT_OK(RunMaintenance(connection, options_));
   EXPECT_TRUE(ReadUsage(connection, tenant_id_, period).value().is_final);
   EXPECT_EQ(QueryInteger("SELECT count(*) FROM requests"), 0);
+}
+
+TEST_F(ClockStepTest, ALongResumeWindowLastsForItsElapsedTime) {
+  options_.resume_window = std::chrono::minutes(30);
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  const AcceptItem item{MakeRequest()};
+  ASSERT_OK(AcceptRequests(/*lease_id=*/1, connection, {&item, 1}));
+  ReportTokens(connection, item.id, 3);
+  StepClock(connection, "50 min");
+
+  RunMaintenanceFor(connection, 28);
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM payloads"), 1);
+  RunMaintenanceFor(connection, 4);
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM payloads"), 0);
+  EXPECT_EQ(DescribeUnconfirmedClock(connection).value(), "");
+}
+
+TEST_F(ClockStepTest, ACorrectedStepNeedsNoConfirmation) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  ASSERT_OK(RunMaintenance(connection, options_));
+  StepClock(connection, "40 days");
+  RunMaintenanceFor(connection, 8);
+  EXPECT_NE(DescribeUnconfirmedClock(connection).value(), "");
+
+  StepClock(connection, "-40 days");
+
+  ASSERT_OK(RunMaintenance(connection, options_));
+  EXPECT_EQ(DescribeUnconfirmedClock(connection).value(), "");
 }
 
 TEST_F(ClockStepTest, KnownIssueArchivesAtOnceAfterADowntime) {

@@ -1,8 +1,11 @@
 #include "storage/ledger/ledger_maintainer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "base/status_macros.h"
+#include "storage/ledger/retention_store.h"
 
 namespace moeserve {
 namespace {
@@ -81,7 +84,14 @@ void LedgerMaintainer::Maintain(bool can_skip) {
                            IsMaintenanceRecent(connection));
           if (is_recent) return false;
         }
-        return RunMaintenance(connection, options_);
+        ASSIGN_OR_RETURN(const bool has_more_work,
+                         RunMaintenance(connection, options_));
+        ASSIGN_OR_RETURN(const std::string warning,
+                         DescribeUnconfirmedClock(connection));
+        if (std::exchange(clock_warning_, warning) != warning &&
+            !warning.empty())
+          spdlog::warn("{}", warning);
+        return has_more_work;
       },
       [this](const absl::StatusOr<bool>& has_more_work) {
         has_caught_up_ = !has_more_work.value_or(true);

@@ -36,7 +36,8 @@ class LedgerMaintainer {
 
   const LedgerOptions options_;
   RequestOwner& owner_;
-  SpoolReplayer replayer_;  // Used by the thread of `worker_`.
+  std::string clock_warning_;  // The last one logged. Only `worker_` uses it.
+  SpoolReplayer replayer_;     // Used by the thread of `worker_`.
   postgres::Worker worker_;
   OrphanSweeper sweeper_;
   SpoolAdopter adopter_;

@@ -107,8 +107,8 @@ BEGIN
                           delete_history(retention, row_limit),
                           delete_expired_outputs(retention, row_limit));
     PERFORM expire_grants(greatest(finality_delay, resume_window), row_limit);
-    UPDATE usage_detail SET final_time =
-      greatest(final_time, floor(extract(epoch FROM now() - finality_delay)));
+    UPDATE usage_detail SET final_time = greatest(final_time, floor(
+      extract(epoch FROM now() - finality_delay - get_unconfirmed_time())));
   END IF;
   PERFORM update_caps();
   RETURN row_count = row_limit;

@@ -3,7 +3,8 @@
 -- A ledger adopts the longest `gateway_value` of its first 15 minutes, and
 -- afterwards only `moeserve retention` changes it. A gateway's longer value
 -- applies to its own maintenance. The data must be that old by the gateway's
--- clock too, so a wrong clock on one side expires nothing early.
+-- clock too, so a wrong clock on one side expires nothing early, and by
+-- elapsed time, so a step of both clocks does not either.
 CREATE OR REPLACE FUNCTION get_expiry_delay(
   setting text, gateway_value interval, gateway_time timestamptz)
 RETURNS interval LANGUAGE plpgsql AS $$
@@ -18,5 +19,5 @@ BEGIN
     FROM retention_settings WHERE name = setting;
   -- A dispute period of zero means none.
   IF delay = interval '0' THEN RETURN delay; END IF;
-  RETURN delay + greatest(now() - gateway_time, interval '0');
+  RETURN delay + get_skipped_time(delay) + greatest(now() - gateway_time, interval '0');
 END $$;
