@@ -77,6 +77,8 @@ every transaction of the new timeline. The trigger honors it, and the next maint
 
 ## What remains
 
+[A later design](restore-checks.md) addresses the last two.
+
 - No restore lowers a bill, so none undoes a wrongly raised one.
 - After several losses, a bucket whose records are past retention gets the
   larger sum. That omits calls if each copy has some that the other lacks. `test_restore_sequences.py` requires exact bills in five

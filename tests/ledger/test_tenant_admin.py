@@ -4,6 +4,7 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import assert_error, assert_usage
+from harness.ledger import Ledger, get_ledger
 from harness.load import LONG_BODY, SHORT_BODY, freeze_processes, wait_for_record, wait_for_status
 
 
@@ -226,3 +227,18 @@ def test_listed_requests_sum_to_the_usage(cluster):
     assert {record["id"] for record in records} == request_ids
     assert (sum(record["usage"]["expert_calls"] for record in records)
             == client.get_json("/v1/usage")["expert_calls"])
+
+
+def test_a_login_that_acts_as_the_owner_migrates_the_ledger(cluster, create_ledger, tmp_path):
+    owner_ledger = create_ledger("owner")
+    owner = owner_ledger.url_file.name
+    get_ledger(cluster).run_sql(f"CREATE ROLE app LOGIN PASSWORD 'a#b=c d' IN ROLE {owner}; "
+                                f"ALTER ROLE app SET role = {owner}")
+    ledger = Ledger(owner_ledger.url.replace(f"//{owner}:", "//app:"), tmp_path / "app")
+
+    ledger.run_command("tenant", "create", "acme")
+
+    assert ledger.run_sql("SELECT DISTINCT tableowner FROM pg_tables "
+                          "WHERE schemaname = 'public'") == [owner]
+    assert ledger.run_sql("SELECT setrole FROM pg_db_role_setting WHERE setrole = 'app'::regrole "
+                          "AND 'tcp_user_timeout=60000' = ANY (setconfig)")

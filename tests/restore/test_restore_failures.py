@@ -9,6 +9,7 @@ import pytest
 
 from harness.backups import DATA_DIRECTORY, LEDGER_UNIT, run_backed_up_ledger, wait_for_segment
 from harness.deployment import get_gateway_unit
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 
@@ -180,7 +181,8 @@ def test_a_time_in_the_wal_that_was_lost_with_all_disks_is_refused():
         assert ledger.fetch_bills() == bills
 
 
-@pytest.mark.parametrize("are_hosts_replaced", [False, True])
+@pytest.mark.parametrize("are_hosts_replaced", [True, pytest.param(False, marks=mark_known_issue(
+    "a revocation is confirmed before it is archived"))])
 def test_a_revocation_in_unarchived_wal_is_not_lost_silently(are_hosts_replaced):
     with run_backed_up_ledger() as ledger:
         primary = ledger.wait_for_primary()
@@ -200,3 +202,8 @@ def test_a_revocation_in_unarchived_wal_is_not_lost_silently(are_hosts_replaced)
             ledger.stop_for_restore()
 
         assert "Pass --unverified-keys" in run_failing_restore(ledger)
+        if not are_hosts_replaced:
+            ledger.run_restore("--unverified-keys=keep")
+            ledger.start_restored_ledger()
+            with check_known_issue():
+                assert ledger.client.request("GET", "/v1/usage").status == 401

@@ -1,6 +1,6 @@
 # A restore past retention left calls unbilled without a warning
 
-**Found by** the author of [the merge](restore-merge-rewrite.md), a model. **The wrong bill is still open**; the restore now reports that it is possible.
+**Found by** the author of [the merge](restore-merge-rewrite.md), a model. [A later entry](two-losses-underbill-silently.md) has the present state.
 
 **Symptom.** Two requests have 1 token each. The first reaches 5, a dump is taken, and a restore discards that. The second then reaches 9. Once their
 records are past retention, a restore of that dump bills 10 tokens, not 14. It never bills too much.

@@ -1,0 +1,11 @@
+# Migration 22 failed for a login that acts as the database's owner
+
+**Found by** the dependency tester, a model, in 0.8.0.
+
+**Symptom.** With `ALTER ROLE app SET role = ledger_owner`, every command ended with `permission denied`.
+
+**Cause.** The migration changes the defaults of the login, and an unprivileged role may change only its own.
+
+**Fix.** That block leaves the role for its three statements. It stores no data, so the released migration was edited.
+
+**Tests.** `test_a_login_that_acts_as_the_owner_migrates_the_ledger`.
