@@ -8,6 +8,7 @@ import pytest
 from harness.checkpoints import (MESSAGE_END, import_checkpoint, make_config, spell_tokens,
                                  write_checkpoint)
 from harness.constraints import join_tool_calls, make_format_fields, make_object_schema, make_tool
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.program import run_moeserve
 
 SCHEMA = make_object_schema(a={"enum": ["<c>", 'x"}']})
@@ -97,11 +98,28 @@ def test_text_marker_starts_calls_only_where_the_grammar_allows_them(tmp_path, s
         assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", None)
 
 
+@mark_known_issue("a mask cannot tell the integer 8.1e9 from the invalid 8.1")
+def test_integer_may_have_a_fraction_before_its_exponent(tmp_path, start_cluster):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config(
+        "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))
+    client = start_cluster(model_dir=import_checkpoint(checkpoint)).make_client()
+
+    def complete(type_name):
+        body = {"prompt": [1], "max_tokens": 5} | make_format_fields({"type": type_name})
+        return client.complete(body | force_text("8.1e9")).parse_json()["choices"][0]["text"]
+
+    assert complete("number") == "8.1e9"
+    text = complete("integer")
+    with check_known_issue():
+        assert text == "8.1e9"
+
+
 def test_qwen3_format_makes_parallel_calls_and_renders_them(tmp_path, start_cluster):
     cluster = start_model(tmp_path, start_cluster, "--chat-format=qwen3")
 
-    choices = [get_streamed_choice(cluster, {"tool_choice": "required", "seed": seed,
-                                             "max_tokens": 900}) for seed in range(4)]
+    # A further call starts with a line feed, which needs the model's unmasked choice.
+    fields = {"tool_choice": "required", "max_tokens": 900, "logit_bias": {ord("\n"): 6}}
+    choices = [get_streamed_choice(cluster, fields | {"seed": seed}) for seed in range(4)]
     # The arguments of the only tool may precede its name.
     choice = get_streamed_choice(cluster, {
         "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {ord("a"): 100},

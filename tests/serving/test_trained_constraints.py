@@ -35,7 +35,7 @@ TASKS = [
         ["latitude", "longitude"], {"type": "number", "minimum": -90, "maximum": 90})),
     ("The message id is 1234567890123456789012.", {"id": INTEGER}),
     ("Pi is 3.14159265358979323846.", {"pi": {"type": "number"}}),
-    ("The population is 8.1e9.", {"population": INTEGER | {"minimum": 0}}),
+    ("The population is 8e9.", {"population": INTEGER | {"minimum": 0}}),
     ("The price is 19.90 EUR.", {"price": POSITIVE, "currency": {"enum": ["EUR", "USD"]}}),
     ("The status page is https://example.com:8443/status?page=2#top.", {"url": make_string("uri")}),
     ("The file is at s3://bucket/red%20car.txt.", {"uri": make_string("uri")}),

@@ -6,7 +6,9 @@
 
 **Cause.** A bounded number was a scaled 64-bit integer, and the limits that end a seeded model's numbers applied to all models.
 
-**Fix.** A `DECIMAL` node checks any spelling with exact arithmetic. [The design](../../design/grammar-completeness.md) has the one restriction.
+**Fix.** A `DECIMAL` node checks any spelling with exact arithmetic.
+
+**Still open.** An `integer` of 8.1e9 becomes 8.0e9. The first version of the fix allowed it, and Granite then turned an amount of 2.5 euros into 2.5e50: a mask must decide at the `1` or `5`, before it knows whether an exponent follows. `test_integer_may_have_a_fraction_before_its_exponent` is expected to fail.
 
 **Cost.** An integer can be written as `3.0` or `1e3`, which JSON Schema allows and some decoders refuse.
 

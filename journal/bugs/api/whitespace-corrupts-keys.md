@@ -8,6 +8,8 @@
 
 **Fix.** Up to 64 bytes of whitespace with two line feeds are allowed around every JSON token.
 
+**Failed attempt.** With that alone, a model that preferred prose filled every gap with tabs and escaped the letters of keys, up to `max_tokens`. Whitespace and optional escapes now need the model's unmasked choice.
+
 **Cost.** Indented answers have more tokens.
 
-**Tests.** `SchemaCompilerTest.AllowsBoundedWhitespace`, `RandomSchemasTest.EveryValidInstanceIsAccepted`, `test_trained_constraints.py`.
+**Tests.** `SchemaCompilerTest.AllowsBoundedWhitespace`, `GrammarMatcherTest.SecondDrawDoesNotPostponeTheDecision`, `RandomSchemasTest.EveryValidInstanceIsAccepted`, `test_trained_constraints.py`.

@@ -153,6 +153,7 @@ bool DecimalState::ConsumeByte(const wire::DecimalRange& range, int byte) {
   }
   if (range.is_canonical()) return false;
   if (byte == '.' && phase_ == Phase::kInteger) {
+    is_first_digit_valid_ = integer_digit_count_ == 1 && IsComplete(range);
     phase_ = Phase::kPoint;
     return CanComplete(range);
   }
@@ -222,8 +223,9 @@ bool DecimalState::ConsumeExponentByte(int byte) {
 }
 
 bool DecimalState::CanComplete(const wire::DecimalRange& range) const {
-  const bool is_scientific =
-      integer_digit_count_ == 1 && std::ssize(digits_) > fraction_digit_count_;
+  const bool is_scientific = integer_digit_count_ == 1 &&
+                             !is_first_digit_valid_ &&
+                             std::ssize(digits_) > fraction_digit_count_;
   return CanReachRange(
       range, !range.is_canonical() && (is_scientific || !IsDiscrete(range)));
 }

@@ -18,13 +18,18 @@ bool IsLess(const wire::DecimalValue& left, const wire::DecimalValue& right);
 // still be completed, by exact arithmetic.
 //
 // An exponent can bring almost any digits into a range, and a model that has
-// written an invalid number would be forced to add one. So a discrete value is
-// either in scientific notation or starts like a valid value without an
-// exponent: the integer 50.5 ends as 50.0, and not as 50.5e1.
+// written an invalid number would be forced to add one. So a discrete value
+// starts like a valid one without an exponent, or is in scientific notation
+// with a first digit that is not valid by itself: the integer 2.5 ends as 2.0,
+// and not as 2.5e1.
 class DecimalState {
  public:
   bool ConsumeByte(const wire::DecimalRange& range, int byte);
   bool IsComplete(const wire::DecimalRange& range) const;
+  // Returns true after the first digit and before an exponent.
+  bool is_in_significand() const {
+    return phase_ >= Phase::kInteger && phase_ <= Phase::kFraction;
+  }
 
  private:
   enum class Phase : uint8_t {
@@ -62,6 +67,7 @@ class DecimalState {
   int8_t exponent_zero_count_ = 0;
   Phase phase_ = Phase::kStart;
   bool is_negative_ = false;
+  bool is_first_digit_valid_ = false;  // Known from the point on.
 };
 
 }  // namespace moeserve

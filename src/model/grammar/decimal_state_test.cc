@@ -48,7 +48,7 @@ void ExpectShortNumbers(const char* schema, bool is_discrete,
                         const std::function<bool(double)>& is_valid) {
   SCOPED_TRACE(schema);
   static const std::regex prefix(R"(-?((0|[1-9]\d*)(\.|(\.\d+)?(e-?\d?)?))?)");
-  static const std::regex scientific(R"([^e]*|-?[1-9](\.\d+)?e.*)");
+  static const std::regex scientific(R"((-?[1-9])(\.\d+)?e.*)");
   const wire::DecimalRange range = CompileRange(schema);
   wire::DecimalRange short_range = range;
   short_range.set_max_digit_count(1);
@@ -57,9 +57,13 @@ void ExpectShortNumbers(const char* schema, bool is_discrete,
         const bool is_match = MatchesNumber(range, text);
         if (!text.empty() && std::isdigit(text.back()) != 0 &&
             is_valid(std::stod(text))) {
-          EXPECT_TRUE(is_match ||
-                      (is_discrete && !std::regex_match(text, scientific)))
-              << text;
+          // See the comment of DecimalState.
+          std::smatch parts;
+          const bool is_exception =
+              is_discrete && text.find('e') != std::string::npos &&
+              (!std::regex_match(text, parts, scientific) ||
+               (parts[2].matched && is_valid(std::stod(parts[1]))));
+          EXPECT_TRUE(is_match || is_exception) << text;
         } else {
           EXPECT_FALSE(is_match) << text;
         }
@@ -119,7 +123,7 @@ TEST(DecimalStateTest, ComparesIntegerBoundsExactly) {
 
 TEST(DecimalStateTest, DoesNotForceAnExponentOnAnInvalidInteger) {
   const auto range = CompileRange(R"({"type": "integer", "maximum": 1000})");
-  for (const char* text : {"50.5e1", "0.5e1", "1500e-1"})
+  for (const char* text : {"50.5e1", "2.5e1", "0.5e1", "1500e-1"})
     EXPECT_FALSE(MatchesNumber(range, text)) << text;
 }
 

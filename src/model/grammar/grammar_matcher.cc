@@ -120,16 +120,24 @@ AllowedTokens GrammarMatcher::ComputeAllowedTokens(
   const bool is_in_marker = is_in_free_text_ &&
                             grammar_->message().version() > 0 &&
                             !marker_finder_.match().empty();
-  if (!is_undecided_ && !is_in_marker) return {mask};
+  const bool allows_filler = grammar_->message().version() > 0 &&
+                             !grammar_->message().is_minimal() &&
+                             !is_in_free_text_;
+  if (!is_undecided_ && !is_in_marker && !allows_filler) return {mask};
   first_mask_.assign(mask.begin(), mask.end());
   return {first_mask_,
           std::bind_front(&GrammarMatcher::ComputeSecondMask, this)};
 }
 
 std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(TokenId token) {
-  if (is_undecided_ && token < index_.vocabulary_size() &&
+  if (!is_in_free_text_ && token < index_.vocabulary_size() &&
       (first_mask_[token / 64] >> token % 64 & 1) != 0) {
     return {};
+  }
+  if (!is_in_free_text_ && !is_undecided_) {
+    second_mask_ = first_mask_;
+    RemoveFillerTokens(second_mask_);
+    return second_mask_;
   }
   const std::string rest = marker_finder_.CorrectOpening(
       token < index_.vocabulary_size() ? index_.GetBytes(token) : "");
@@ -139,9 +147,8 @@ std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(TokenId token) {
     return second_mask_;
   }
   if (!is_undecided_) return {};
-  const std::span<const uint64_t> content_mask =
-      GrammarMatcher(grammar_, index_, grammar_->message().content_root())
-          .ComputeMask({});
+  GrammarMatcher content(grammar_, index_, grammar_->message().content_root());
+  const std::span<const uint64_t> content_mask = content.ComputeMask({});
   second_mask_.assign(content_mask.begin(), content_mask.end());
   const auto continues_marker = [this](TokenId candidate) {
     TextMarkerFinder finder = marker_finder_;
@@ -150,7 +157,40 @@ std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(TokenId token) {
   };
   if (token_count_ > 0)
     RemoveTokensIf(second_mask_, continues_marker, second_mask_);
+  content.RemoveFillerTokens(second_mask_);
   return second_mask_;
+}
+
+// A model whose own token is masked prefers tokens that postpone the decision,
+// and would repeat them up to their bound. Each kind stays if no other is left.
+void GrammarMatcher::RemoveFillerTokens(TokenMask& mask) const {
+  bool is_in_number = false;
+  for (const Branch& branch : current_.branches) {
+    if (FindString(branch).second != nullptr) return;
+    const auto* decimal = std::get_if<DecimalState>(&branch.state);
+    is_in_number |= decimal != nullptr && decimal->is_in_significand();
+  }
+  const auto remove_tokens = [&](auto predicate) {
+    TokenMask rest = mask;
+    RemoveTokensIf(
+        mask,
+        [&](TokenId token) {
+          const std::string_view bytes = index_.GetBytes(token);
+          return !bytes.empty() && predicate(bytes);
+        },
+        rest);
+    if (!std::ranges::all_of(rest, std::logical_not())) mask = std::move(rest);
+  };
+  remove_tokens([](std::string_view bytes) {
+    return bytes.find_first_not_of(" \t\r\n") == std::string_view::npos ||
+           bytes.find('\\') != std::string_view::npos;
+  });
+  if (!is_in_number) return;
+  for (const std::string_view first_bytes : {"0", ".123456789", "eE"}) {
+    remove_tokens([&](std::string_view bytes) {
+      return first_bytes.find(bytes[0]) != std::string_view::npos;
+    });
+  }
 }
 
 std::pair<const NodeMessage*, const StringState*> GrammarMatcher::FindString(

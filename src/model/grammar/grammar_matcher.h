@@ -35,10 +35,9 @@ class GrammarMatcher {
   // last call. The result is valid until the thread's next call.
   std::span<const uint64_t> ComputeMask(std::span<const TokenId> output);
 
-  // As ComputeMask(), but the unmasked token decides whether a call starts. If
-  // it starts one with other JSON punctuation than the grammar's, it is drawn
-  // again. So is one that starts neither a call nor the format, after which the
-  // content ignores an abandoned marker. The result refers to the matcher.
+  // As ComputeMask(), but the model's unmasked token decides whether a call
+  // starts, and whether a spelling is longer than necessary. docs/model.md has
+  // the rules of the second draw. The result refers to the matcher.
   AllowedTokens ComputeAllowedTokens(std::span<const TokenId> output);
 
   size_t frame_count() const { return current_.frame_count; }
@@ -96,6 +95,7 @@ class GrammarMatcher {
       const Branch& branch) const;
 
   std::span<const uint64_t> ComputeSecondMask(TokenId token);
+  void RemoveFillerTokens(TokenMask& mask) const;
   void StartAtNode(int root);
   void ConsumeToken(TokenId token);
   void RemoveUnusedFrames();

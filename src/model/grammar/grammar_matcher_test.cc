@@ -191,6 +191,30 @@ TEST(GrammarMatcherTest, RedrawsATokenThatMisspellsTheOpeningOfACall) {
   }
 }
 
+TEST(GrammarMatcherTest, SecondDrawDoesNotPostponeTheDecision) {
+  const TokenIndex index(MakeTestVocabulary(0));
+  ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema(R"({
+      "properties": {"a": {"minimum": 0, "maximum": 1}}, "required": ["a"]})"));
+  const auto list_bytes = [&](std::string_view output, char token) {
+    GrammarMatcher matcher(grammar, index);
+    const auto mask = matcher
+                          .ComputeAllowedTokens(std::vector<TokenId>(
+                              output.begin(), output.end()))
+                          .get_second_mask(token);
+    std::string bytes;
+    for (int byte = 0; byte < 256 && !mask.empty(); ++byte) {
+      if (IsTokenAllowed(mask, byte)) bytes.push_back(byte);
+    }
+    return bytes;
+  };
+
+  EXPECT_EQ(list_bytes("", '\n'), "");  // The model's own token is kept.
+  EXPECT_EQ(list_bytes("", 'x'), "{");
+  EXPECT_EQ(list_bytes(R"({")", 'x'), "a");
+  EXPECT_EQ(list_bytes(R"({"a":-0.0)", '5'), ",}");
+  EXPECT_EQ(list_bytes(R"({"a":85)", '}'), "Ee");
+}
+
 TEST(GrammarMatcherTest, BoundsItsMemory) {
   const TokenIndex index(MakeTestVocabulary(0));
   ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema("{}"));

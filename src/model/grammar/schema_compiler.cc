@@ -21,8 +21,9 @@ namespace {
 namespace json = boost::json;
 
 constexpr int kReturnNode = GrammarBuilder::kReturn;
-// Each is an alternative. With more, they have only their compact spelling.
-constexpr int kMaxStructuredConstantCount = 64;
+// The numbers, arrays and objects of a schema's enums that may have any
+// spelling. Each is a node and an alternative.
+constexpr int kMaxStructuredConstantCount = 128;
 
 absl::Status AddKeywordName(std::string_view name, const absl::Status& status) {
   if (status.ok()) return status;
@@ -173,9 +174,10 @@ class SchemaCompiler {
     const auto is_structured = [](const json::value* value) {
       return value->is_number() || value->is_structured();
     };
-    const bool is_compact =
-        is_minimal_ || std::ranges::count_if(values, is_structured) >
-                           kMaxStructuredConstantCount;
+    const int count = structured_constant_count_ +
+                      std::ranges::count_if(values, is_structured);
+    const bool is_compact = is_minimal_ || count > kMaxStructuredConstantCount;
+    if (!is_compact) structured_constant_count_ = count;
     std::vector<int> nodes;
     std::vector<std::string> names;
     std::vector<std::string> literals;
@@ -498,6 +500,7 @@ class SchemaCompiler {
   SchemaReader reader_;
   GrammarBuilder& builder_;
   const bool is_minimal_;
+  int structured_constant_count_ = 0;
   const json::value any_schema_ = true;
   std::map<std::pair<const json::value*, SchemaKeywords>, Definition>
       definitions_;

@@ -290,7 +290,7 @@ TEST(SchemaCompilerTest, GeneratesExactlyOneBranchOfOneOf) {
 TEST(SchemaCompilerTest, AppliesNumericKeywordsExactly) {
   ExpectLanguage(
       R"({"type": "integer", "minimum": -12, "exclusiveMaximum": 120})",
-      {"-12", "0", "119", "-0", "1.0", "1.1e2"},
+      {"-12", "0", "119", "-0", "1.0", "1e2"},
       {"-13", "120", "007", "1.5", "-"});
   ExpectLanguage(R"({"exclusiveMinimum": 0, "maximum": 0.3})",
                  {"0.000001", "0.3", "0.30"}, {"0", "0.0", "0.300001", "0."});
