@@ -158,7 +158,7 @@ double DemandEstimator::GetCapacityFraction(const Node& node,
                    kMinCapacityFraction * predicted});
 }
 
-DemandEstimate DemandEstimator::Update(const Membership& membership,
+DemandEstimate DemandEstimator::Update(const Membership& membership, const AvoidedWorkers& avoided_workers,
                                        TimePoint now) {
   const Duration elapsed_time =
       now - std::exchange(update_time_, now).value_or(now);
@@ -191,6 +191,7 @@ DemandEstimate DemandEstimator::Update(const Membership& membership,
     const NodeRecord* record = membership.FindNode(address);
     if (record == nullptr ||
         record->member.state() != wire::MEMBER_STATE_ACTIVE ||
+        avoided_workers.Contains(record->member.machine()) ||
         node.capacity.seconds_per_output_token() == 0 ||
         node.capacity.seconds_per_prompt_token() == 0) {
       continue;

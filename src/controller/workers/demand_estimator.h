@@ -6,6 +6,7 @@
 #include <string>
 
 #include "controller/membership.h"
+#include "controller/workers/avoided_workers.h"
 #include "controller/workers/worker_provider.h"
 
 namespace moeserve {
@@ -14,7 +15,8 @@ struct DemandEstimate {
   double requests_per_second = 0;  // Offered.
   // The number of average workers that serve the offered demand in time.
   double load = 0;
-  bool is_load_known = true;  // False if no orchestrator reports a capacity.
+  // False if no usable orchestrator reports a capacity.
+  bool is_load_known = true;
   // The same after WorkerOptions::start_time, if the demand keeps rising.
   double forecast_load = 0;
   // The standard deviation of `load` at a constant demand, relative to it.
@@ -31,7 +33,7 @@ class DemandEstimator {
  public:
   explicit DemandEstimator(const WorkerOptions& options);
 
-  DemandEstimate Update(const Membership& membership, TimePoint now);
+  DemandEstimate Update(const Membership& membership, const AvoidedWorkers& avoided_workers, TimePoint now);
 
  private:
   // Counters, or their sums with exponentially decaying weights.

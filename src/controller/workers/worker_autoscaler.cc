@@ -78,7 +78,8 @@ WorkerAutoscaler::WorkerAutoscaler(WorkerOptions options, uint64_t model_bytes)
 void WorkerAutoscaler::Update(const Membership& membership,
                               const Placement& placement, bool is_leader,
                               TimePoint now) {
-  demand_ = estimator_.Update(membership, now);
+  avoided_workers_.Update(membership, now);
+  demand_ = estimator_.Update(membership, avoided_workers_, now);
   if (!earliest_action_time_ || !demand_.is_load_known ||
       !IsAllDemandReported(membership)) {
     earliest_shrink_time_ = now + options_.stop_delay;
@@ -106,8 +107,9 @@ void WorkerAutoscaler::Update(const Membership& membership,
   has_only_workers_ = true;
   for (auto& [machine, worker] : observations) {
     worker.capacity = demand_.capacities[machine];
+    worker.is_avoided = avoided_workers_.Contains(machine);
     has_only_workers_ &= worker.has_orchestrator == worker.has_expert_host;
-    fixed_count += worker.is_complete() && !pool_.Contains(machine);
+    fixed_count += worker.is_usable() && !pool_.Contains(machine);
   }
   const bool may_act = now >= *earliest_action_time_;
   pool_.Observe(observations, may_act, now);

@@ -42,6 +42,7 @@ class WorkerAutoscaler {
  private:
   const WorkerOptions options_;
   const uint64_t model_bytes_;
+  AvoidedWorkers avoided_workers_;
   DemandEstimator estimator_{options_};
   WorkerCountPolicy needed_policy_{options_.stop_delay};
   WorkerCountPolicy target_policy_{options_.stop_delay};

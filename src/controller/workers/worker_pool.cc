@@ -179,23 +179,23 @@ std::vector<WorkerPool::Worker*> WorkerPool::ListWorkers(
 }
 
 void WorkerPool::Resize(int target_count, bool may_shrink, TimePoint now) {
-  int serving_count = ListWorkers({State::kServing}).size();
+  int usable_count = std::ranges::count_if(ListWorkers({State::kServing}), [](const Worker* worker) { return worker->observation.is_usable(); });
   for (Worker* worker : ListWorkers({State::kDraining})) {
     // A former leader may have begun to stop a drained worker, so one returns
     // to service only after a failed stop.
     if (IsDrained(*worker, now) && now >= worker->retry_time &&
         (!worker->observation.is_admitting || now >= worker->deadline)) {
       StartOperation(*worker, WorkerAction::kStop, now);
-    } else if (serving_count < target_count &&
-               worker->observation.is_complete()) {
+    } else if (usable_count < target_count && worker->observation.is_usable()) {
       SetState(*worker, State::kServing, now);
-      ++serving_count;
+      ++usable_count;
     }
   }
-  if (serving_count < target_count) {
+  if (usable_count < target_count) {
     const int starting_count = ListWorkers({State::kStarting}).size();
-    AddWorkers(target_count - serving_count - starting_count, now);
+    AddWorkers(target_count - usable_count - starting_count, now);
   } else if (may_shrink) {
+    const int serving_count = ListWorkers({State::kServing}).size();
     DrainWorkers(serving_count - target_count, now);
     StopUnknownWorkers(now);
   }
@@ -224,7 +224,7 @@ void WorkerPool::DrainWorkers(int count, TimePoint now) {
       (workers.size() + draining_count + kWorkersPerDrain - 1) /
       kWorkersPerDrain;
   std::ranges::stable_sort(workers, {}, [](const Worker* worker) {
-    return worker->observation.capacity;
+    return std::pair(!worker->observation.is_avoided, worker->observation.capacity);
   });
   for (int index = 0; index < std::min(count, max_count - draining_count);
        ++index) {

@@ -15,6 +15,7 @@ namespace moeserve {
 // What the heartbeats and the placement say about one machine.
 struct WorkerObservation {
   bool is_complete() const { return has_orchestrator && has_expert_host; }
+  bool is_usable() const { return is_complete() && !is_avoided; }
 
   bool is_connected = false;  // Any of its nodes.
   // Connected, and not exiting.
@@ -24,6 +25,7 @@ struct WorkerObservation {
   // It has sessions or replicas, or a node that is not cordoned.
   bool is_in_use = false;
   bool is_admitting = false;  // Its orchestrator would take a new session.
+  bool is_avoided = false;  // As in AvoidedWorkers.
   double capacity = 0;        // As in DemandEstimate.
 };
 
@@ -40,7 +42,7 @@ class WorkerPool {
   void Observe(const WorkerObservations& observations, bool is_leader,
                TimePoint now);
 
-  // Moves toward `target_count` serving workers. Without `may_shrink`, it
+  // Moves toward `target_count` usable, serving workers. Without `may_shrink`, it
   // begins no drain, and stops no machine that it has not drained.
   void Resize(int target_count, bool may_shrink, TimePoint now);
 

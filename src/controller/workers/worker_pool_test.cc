@@ -120,6 +120,19 @@ TEST_F(WorkerPoolTest, SuspendedWorkerServesAfterItsStart) {
   EXPECT_FALSE(pool_->ShouldCordon("c"));
 }
 
+TEST_F(WorkerPoolTest, ReplacesAWorkerThatGatewaysAvoid) {
+  observations_["b"].is_avoided = true;
+  observations_["b"].capacity = 10;
+  EXPECT_THAT(RunPool(5s, 2), ElementsAre("start c"));
+  EXPECT_FALSE(pool_->ShouldCordon("b"));
+
+  observations_["c"] = kServingWorker;
+  RunPool(5s, 2);
+  observations_["b"].is_in_use = false;
+
+  EXPECT_THAT(RunPool(5s, 2), ElementsAre("stop b"));
+}
+
 TEST_F(WorkerPoolTest, StopsWorkerAtDrainTimeout) {
   StartDrain();
   observations_["c"].is_admitting = true;
