@@ -14,7 +14,7 @@ import pytest
 
 from harness.client import Client, Response, Stream
 from harness.files import generate_certificate
-from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY
+from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 
@@ -99,6 +99,29 @@ def test_gateway_serves_at_its_open_file_limit(start_cluster):
             stream.close()
     wait_until(lambda: client.complete(SHORT_BODY).status == 200, "a free stream slot")
     assert cluster.get_pids("gateway") == [pid]
+
+
+def test_gateway_accepts_again_after_a_shortage_of_descriptors(start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    [pid] = cluster.get_pids("gateway")
+    streams = [client.open_stream(LONG_BODY) for _ in range(4)]
+
+    def is_accepting():
+        with contextlib.suppress(OSError):
+            return client.request("GET", "/v1/models").status == 200
+
+    with freeze_processes(cluster.get_pids("expert-host")):
+        limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+        with connect(client):
+            wait_until(lambda: "Too many open files" in cluster.read_logs(), "a failed accept")
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+
+        wait_until(is_accepting, "a new connection")
+
+        assert {client.get_json(f"/v1/requests/{stream.request_id}")["status"]
+                for stream in streams} == {"running"}
 
 
 def test_idle_clients_are_closed_when_other_descriptors_exceed_their_reserve(start_cluster):

@@ -63,6 +63,7 @@ HttpServer::HttpServer(boost::asio::io_context& event_loop,
           std::make_shared<TimeSlicedQueue>(event_loop, kInputTimeSlice)),
       eviction_timer_(event_loop),
       timeout_timer_(event_loop, GetTimeoutCheckInterval(limits), [this] {
+        measured_connection_limit_.reset();
         UpdateConnectionLimit();
         const TimePoint now = Clock::now();
         for (const auto& connection : ListConnections()) {
@@ -92,8 +93,6 @@ void HttpServer::UpdateConnectionLimit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   const size_t reserve = std::clamp<size_t>(limit.rlim_cur / 8, 64, 1000);
-  if (2 * connections_.size() < measured_connection_limit_)
-    measured_connection_limit_.reset();
   connection_limit_ =
       std::min({limits_.max_connection_count,
                 measured_connection_limit_.value_or(SIZE_MAX),

@@ -89,7 +89,7 @@ class HttpServer {
                          boost::intrusive::constant_time_size<false>>
       evictable_connections_;
   size_t connection_limit_ = 0;
-  // Set while the other descriptors of the process exceed their reserve.
+  // Set from an accept at the open-file limit until the next timeout check.
   std::optional<size_t> measured_connection_limit_;
   size_t buffered_byte_count_ = 0;
   boost::asio::steady_timer eviction_timer_;
