@@ -130,6 +130,7 @@ BIAS = "model.layers.0.self_attn.q_proj.bias"
     (add_token_settings(TOKEN_COUNT, "<think>"), f"token {TOKEN_COUNT} of tokenizer_config.json"),
     (add_token_settings(END_OF_TEXT, "<|im_end|>"), f"token {END_OF_TEXT} of tokenizer_config"),
     (add_token_settings(MESSAGE_END, "<|im_end|>", rstrip=True), '"rstrip":true'),
+    (add_token_settings(MESSAGE_END, "<|im_end|>", special=False), '"special":false'),
     (write_json("added_tokens.json", think=TOKEN_COUNT), f"token {TOKEN_COUNT} of added_tokens"),
     (write_json("special_tokens_map.json", eos_token="</s>"), "eos_token of special_tokens_map"),
     (write_json("tokenizer_config.json", add_prefix_space=True), "add_prefix_space of"),
@@ -222,6 +223,38 @@ def test_tokenizer_info_has_a_prefix_token_that_prompts_lack(tmp_path, start_clu
     client = start_cluster(model_dir=import_checkpoint(checkpoint)).make_client()
 
     assert client.get_json("/tokenizer_info")["bos_token_id"] == expected
+
+
+@pytest.mark.parametrize("row_count", [TOKEN_COUNT, 320])
+def test_unknown_special_token_is_refused_if_the_model_has_a_row_for_it(tmp_path, row_count):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config("mixtral", vocab_size=row_count))
+    write_json("tokenizer_config.json", pad_token="!",
+               additional_special_tokens=["<|im_end|>", "<think>"])(checkpoint)
+
+    result = run_moeserve("model", "import", checkpoint, "--model-dir", tmp_path / "b", check=False)
+
+    assert ("token <think> must be in" in result.stderr, result.returncode) == (
+        (True, 1) if row_count > TOKEN_COUNT else (False, 0))
+
+
+@pytest.mark.parametrize("has_metaspace", [False, True])
+def test_normalized_added_token_is_matched(tmp_path, has_metaspace):
+    tokenizer = make_tokenizer()
+    content = "e\u0301!"
+    if has_metaspace:
+        tokenizer["pre_tokenizer"] = {"type": "Metaspace", "replacement": "\u2581", "split": False,
+                                      "prepend_scheme": "first"}
+        pieces = [f"<0x{byte:02X}>" for byte in range(256)] + ["\u2581", "a", "b", "ab"]
+        tokenizer["model"] = {"type": "BPE", "byte_fallback": True, "merges": [["a", "b"]],
+                              "vocab": {piece: index for index, piece in enumerate(pieces)}}
+    tokenizer["added_tokens"].append({"id": TOKEN_COUNT, "content": content, "normalized": True})
+    checkpoint = write_checkpoint(tmp_path / "a", make_config("mixtral", vocab_size=320))
+    (checkpoint / "tokenizer.json").write_text(json.dumps(tokenizer))
+
+    from_text, from_ids = run_reference(import_checkpoint(checkpoint), [
+        BODY | {"prompt": f"{content}\u00e9!z"}, BODY | {"prompt": [TOKEN_COUNT] * 2 + [ord("z")]}])
+
+    assert from_text == from_ids
 
 
 def test_added_token_may_repeat_a_piece(tmp_path):

@@ -127,12 +127,15 @@ def train_tokenizer(kind):
             max_token_length=16))
     tokenizer.post_processor = processors.TemplateProcessing("<s> $A", special_tokens=[("<s>", 0)])
     if is_byte_level:
-        tokenizer.add_tokens([AddedToken("<think>", normalized=False), "  ", "   "])
+        tokenizer.add_tokens([AddedToken("<think>", normalized=False), "  ", "   ", "A\u030a"])
         return tokenizer
     source = json.loads(tokenizer.to_str())
     for byte in range(256):
         source["model"]["vocab"][f"<0x{byte:02X}>"] = len(source["model"]["vocab"])
-    return tokenizers.Tokenizer.from_str(json.dumps(source))
+    tokenizer = tokenizers.Tokenizer.from_str(json.dumps(source))
+    if kind == "metaspace":
+        tokenizer.add_tokens(["<think>", "two"])
+    return tokenizer
 
 
 def assert_equal_token_ids(client, tokenizer):

@@ -82,7 +82,8 @@ absl::StatusOr<ModelManifest> DescribeModel(const ImportOptions& options,
   config.context_length =
       options.context_length.value_or(config.context_length);
   ASSIGN_OR_RETURN(const auto settings, TokenizerSettings::Load(directory));
-  RETURN_IF_ERROR(settings.CheckTokenizer(*tokenizer));
+  RETURN_IF_ERROR(settings.CheckTokenizer(
+      *tokenizer, architecture.config().vocabulary_size));
   RETURN_IF_ERROR(settings.ReadSpecialTokens(root, *tokenizer, config));
   ASSIGN_OR_RETURN(manifest.chat_format, SelectChatFormat(options, settings));
   // The nodes make the same checks.

@@ -21,10 +21,11 @@ absl::StatusOr<json::value> ReadOptionalJsonFile(
   return root;
 }
 
-// The value of `key` is the name, or an object with the name as its content.
-std::string_view GetTokenName(const json::value& root, const std::string& key) {
-  const std::string_view name = GetJsonString(root, "/" + key);
-  return name.empty() ? GetJsonString(root, "/" + key + "/content") : name;
+// The value at `path` is the name, or an object with the name as its content.
+std::string_view GetTokenName(const json::value& root,
+                              const std::string& path) {
+  const std::string_view name = GetJsonString(root, path);
+  return name.empty() ? GetJsonString(root, path + "/content") : name;
 }
 
 bool IsFlagSet(const json::value& root, std::string_view path) {
@@ -39,7 +40,8 @@ absl::Status CheckAddedToken(const char* file_name, const std::string& id,
   const TokenId token =
       tokenizer.FindAddedToken(GetJsonString(entry, "/content"));
   if (token >= 0 && std::to_string(token) == id &&
-      (tokenizer.tokens()[token].is_special || !IsFlagSet(entry, "/special")) &&
+      (FindJson(entry, "/special") == nullptr ||
+       tokenizer.tokens()[token].is_special == IsFlagSet(entry, "/special")) &&
       !IsFlagSet(entry, "/lstrip") && !IsFlagSet(entry, "/rstrip") &&
       !IsFlagSet(entry, "/single_word")) {
     return absl::OkStatus();
@@ -48,6 +50,24 @@ absl::Status CheckAddedToken(const char* file_name, const std::string& id,
       "the token {:.20} of {} must equal an added token of {}; got {:.200}. "
       "Load and save the tokenizer with transformers",
       id, file_name, kJsonTokenizerFileName, json::serialize(entry)));
+}
+
+// Returns the tokens that `root` names by a role, or lists as special.
+std::vector<std::string_view> ListNamedTokens(const json::value& root) {
+  std::vector<std::string_view> names;
+  if (!root.is_object()) return names;
+  for (const auto& entry : root.get_object()) {
+    const std::string_view key = entry.key_c_str();
+    const json::value& value = entry.value();
+    if (key.ends_with("_token")) names.push_back(GetTokenName(value, ""));
+    if (!key.ends_with("_special_tokens")) continue;
+    for (const json::value& element : GetJsonArray(value, ""))
+      names.push_back(GetTokenName(element, ""));
+    if (value.is_object())
+      std::ranges::copy(ListNamedTokens(value), std::back_inserter(names));
+  }
+  std::erase(names, "");
+  return names;
 }
 
 }  // namespace
@@ -72,8 +92,8 @@ absl::StatusOr<TokenizerSettings> TokenizerSettings::Load(
   return result;
 }
 
-absl::Status TokenizerSettings::CheckTokenizer(
-    const JsonTokenizer& tokenizer) const {
+absl::Status TokenizerSettings::CheckTokenizer(const JsonTokenizer& tokenizer,
+                                               int row_count) const {
   if (const json::value* entries = FindJson(settings_, "/added_tokens_decoder");
       entries != nullptr && entries->is_object()) {
     for (const auto& entry : entries->get_object()) {
@@ -87,6 +107,21 @@ absl::Status TokenizerSettings::CheckTokenizer(
       RETURN_IF_ERROR(
           CheckAddedToken(kAddedTokensFileName, json::serialize(entry.value()),
                           json::object{{"content", entry.key()}}, tokenizer));
+    }
+  }
+  // transformers appends an unknown name, which matters if it then has a row.
+  for (const json::value* source : {&settings_, &special_tokens_}) {
+    for (const std::string_view name : ListNamedTokens(*source)) {
+      if (row_count <= std::ssize(tokenizer.tokens()) ||
+          tokenizer.FindAddedToken(name) >= 0 ||
+          std::ranges::count(tokenizer.tokens(), name,
+                             &JsonTokenizer::Token::text) > 0) {
+        continue;
+      }
+      return absl::InvalidArgumentError(
+          fmt::format("the special token {:.80} must be in {}. Load and save "
+                      "the tokenizer with transformers",
+                      name, kJsonTokenizerFileName));
     }
   }
   // They select another file than tokenizer.json, or replace its pattern.
@@ -117,9 +152,9 @@ absl::Status TokenizerSettings::ReadSpecialTokens(
   for (const auto& [file_name, source] :
        {std::pair(+kSettingsFileName, &settings_),
         std::pair(+kSpecialTokensFileName, &special_tokens_)}) {
-    if (const auto name = GetTokenName(*source, "bos_token"); !name.empty())
+    if (const auto name = GetTokenName(*source, "/bos_token"); !name.empty())
       bos_token = tokenizer.FindSpecialToken(name);
-    const std::string_view name = GetTokenName(*source, "eos_token");
+    const std::string_view name = GetTokenName(*source, "/eos_token");
     if (name.empty()) continue;
     const TokenId token = tokenizer.FindSpecialToken(name);
     if (token < 0) {

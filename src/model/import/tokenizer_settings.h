@@ -19,8 +19,9 @@ class TokenizerSettings {
       const std::filesystem::path& checkpoint_directory);
 
   // Returns an error if the files add or change a token of `tokenizer`, or its
-  // prefix space.
-  absl::Status CheckTokenizer(const JsonTokenizer& tokenizer) const;
+  // prefix space. `row_count` is the checkpoint's vocab_size.
+  absl::Status CheckTokenizer(const JsonTokenizer& tokenizer,
+                              int row_count) const;
 
   // Sets the beginning- and end-of-sequence tokens of `config`. `root` is the
   // checkpoint's config.json.

@@ -106,7 +106,7 @@ absl::Status JsonTokenizer::ReadNormalizer(const json::value& normalizer) {
   } else if (type == "Replace" &&
              GetJsonString(normalizer, "/pattern/String") == " " &&
              GetJsonString(normalizer, "/content") == kSpaceSymbol) {
-    has_space_symbol_ = true;
+    has_space_symbol_ = has_space_normalizer_ = true;
   } else {
     return MakeUnsupportedError("the normalizer", normalizer);
   }
@@ -217,13 +217,18 @@ absl::Status JsonTokenizer::ReadAddedTokens(const json::array& entries,
     }
     next_id = std::max(next_id, id + 1);
     const bool is_normalized = GetJsonFlag(entry, "/normalized");
-    if (GetJsonFlag(entry, "/lstrip") || GetJsonFlag(entry, "/rstrip") ||
-        GetJsonFlag(entry, "/single_word") ||
-        (is_normalized && !token.is_special && has_space_symbol_)) {
-      return MakeUnsupportedError("the added token", entry);
+    if (is_normalized && !token.is_special && has_space_normalizer_) {
+      return MakeUnsupportedError(
+          "a normalized added token with a Replace normalizer", entry);
     }
-    if (!token.is_special)
-      (is_normalized ? normalized_tokens_ : raw_tokens_).ids[token.text] = id;
+    if (GetJsonFlag(entry, "/lstrip") || GetJsonFlag(entry, "/rstrip") ||
+        GetJsonFlag(entry, "/single_word")) {
+      return MakeUnsupportedError(
+          "an added token with lstrip, rstrip or single_word", entry);
+    }
+    if (!token.is_special && is_normalized)
+      normalized_tokens_.ids.emplace(Normalize(token.text), id);
+    if (!token.is_special && !is_normalized) raw_tokens_.ids[token.text] = id;
     token.is_added = true;
     tokens_[id] = std::move(token);
   }
@@ -381,16 +386,21 @@ std::vector<TokenId> JsonTokenizer::Encode(std::string_view text,
     });
   };
   split(raw_tokens_, text, [&](std::string_view raw) {
-    split(
-        normalized_tokens_, Normalize(raw, is_first && output.empty()),
-        [&](std::string_view part) { AppendWords(part, splitters_, output); });
+    split(normalized_tokens_, Normalize(raw), [&](std::string_view part) {
+      AppendWords(ConvertSpaces(part, is_first && output.empty()), splitters_,
+                  output);
+    });
   });
   return output;
 }
 
-std::string JsonTokenizer::Normalize(std::string_view text,
-                                     bool is_first) const {
-  std::string result = applies_nfc_ ? NormalizeToNfc(text) : std::string(text);
+std::string JsonTokenizer::Normalize(std::string_view text) const {
+  return applies_nfc_ ? NormalizeToNfc(text) : std::string(text);
+}
+
+std::string JsonTokenizer::ConvertSpaces(std::string_view text,
+                                         bool is_first) const {
+  std::string result(text);
   if (has_space_symbol_) absl::StrReplaceAll({{kSpaceSymbol, " "}}, &result);
   const bool needs_space =
       space_prefix_ == SpacePrefix::kIfAbsent ||

@@ -75,7 +75,9 @@ class JsonTokenizer {
   absl::Status AssignId(TokenId id, const std::string& name);
   absl::StatusOr<std::string> DecodePiece(std::string_view piece) const;
 
-  std::string Normalize(std::string_view text, bool is_first) const;
+  std::string Normalize(std::string_view text) const;
+  // Replaces space symbols, and adds the prefix space.
+  std::string ConvertSpaces(std::string_view text, bool is_first) const;
   void AppendWords(std::string_view text,
                    std::span<const TextSplitter> splitters,
                    std::vector<TokenId>& output) const;
@@ -89,7 +91,8 @@ class JsonTokenizer {
   bool applies_nfc_ = false;
   bool is_byte_level_ = false;
   bool has_space_symbol_ = false;
-  bool ignores_merges_ = false;  // For a word that is a piece.
+  bool has_space_normalizer_ = false;  // It writes that symbol.
+  bool ignores_merges_ = false;        // For a word that is a piece.
   SpacePrefix space_prefix_ = SpacePrefix::kNever;
   std::vector<TextSplitter> splitters_;
   MergeTable merge_table_;
