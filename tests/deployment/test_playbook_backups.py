@@ -1,5 +1,7 @@
 """deploy/playbook succeeds only if each backup repository has a base backup and receives WAL."""
 
+import os
+
 import pytest
 
 from harness.namespaces import MODEL_DIRECTORY, can_create_hosts
@@ -40,3 +42,8 @@ def test_install_fails_until_each_repository_has_a_base_backup_and_new_wal():
         [wal_directory] = second.glob("archive/moeserve/15-1/0*0/")
         wal_directory.chmod(0o555)
         deployment.run_playbook(package_file, "was not archived")
+
+        info_file = first / "archive/moeserve/archive.info"
+        info_file.unlink()
+        os.mkfifo(info_file)  # Opening it blocks, as a hung mount does.
+        deployment.run_playbook(package_file, "the backups do not work", backup_timeout_seconds=1)

@@ -10,4 +10,6 @@
 
 **Failed attempt.** With only `--no-backup-standby`, each pgBackRest command tried each stopped member's server for a minute. The primary now omits their options.
 
+**What remains.** With both other hosts down there is no primary, which pgBackRest needs (the tester of this fix, a model). No commit is added then.
+
 **Tests.** `BackupSourceSelectorTest`, `test_a_primary_without_a_standby_takes_the_base_backup`.

@@ -8,6 +8,7 @@
 
 **Fix.** The generator refuses the `repoN-host` options, and the code for them is deleted. The playbook's last play waits for a base backup in each repository, and then runs `check-archive`.
 That also reports what no validation can: a wrong key, an unwritable mount or an `http://` endpoint.
+The first version of that play never ended on a hung repository (the tester of that fix, a model), so each command now has a timeout.
 
 **Cost.** An install waits for its first backups. Installing the replacements of lost ledger hosts now ends with an error, since the repositories belong to the lost ledger; the hosts are installed by then.
 
