@@ -114,7 +114,7 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
           .adopt_records =
               std::bind_front(&Ledger::AdoptSpoolRecords, ledger_.get()),
           .list_orchestrators =
-              [this] { return orchestrators_.ListConnections(); }});
+              [this] { return orchestrators_.ListGroupConnections(); }});
   UpdateQuotaLimits();
   context_.emplace(
       RequestContext{runtime_.event_loop(), config, tokenizer, *ledger_,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "absl/strings/str_cat.h"
 #include "gateway/session_client/fake_fleet_testing.h"
@@ -129,6 +130,57 @@ class GroupedPoolTest : public testing::Test {
 TEST_F(GroupedPoolTest, NewRequestsStayInTheGroupAndReplaysSpread) {
   EXPECT_EQ(CountForeignSelections(/*is_recovery=*/false), 0);
   EXPECT_GT(CountForeignSelections(/*is_recovery=*/true), 10);
+}
+
+TEST_F(GroupedPoolTest, ListsOtherGroupsForAReplicaOnlyWithoutItsOwn) {
+  const auto connections = fleet_.pool().ListGroupConnections();
+  EXPECT_EQ(connections.size(), own_.size());
+  EXPECT_TRUE(connections.contains(own_.front()->GetAddress()));
+
+  own_.clear();
+
+  EXPECT_TRUE(RunUntil(event_loop_, [&] {
+    return fleet_.pool().ListGroupConnections().contains(
+        foreign_.front()->GetAddress());
+  }));
+}
+
+TEST_F(GroupedPoolTest, ReportsSlowAndUnreachableOrchestrators) {
+  const std::set<std::string> expected = {own_.front()->GetAddress(),
+                                          own_.back()->GetAddress()};
+  own_.front()->min_gap_fraction = 2;
+  own_.front()->SetPrefillDelay(0);
+  own_.pop_back();
+
+  EXPECT_TRUE(RunUntil(event_loop_, [&] {
+    wire::GatewayReport report;
+    fleet_.pool().FillReport(report);
+    const auto& addresses = report.avoided_orchestrator_addresses();
+    return std::set(addresses.begin(), addresses.end()) == expected;
+  }));
+}
+
+TEST_F(GroupedPoolTest, ProbesNoDrainingOrchestrator) {
+  FakeOrchestrator& draining = *own_.front();
+  FakeOrchestrator& active = *own_.back();
+  wire::ClusterTable table;
+  for (FakeOrchestrator* orchestrator : {&draining, &active}) {
+    wire::Member& member = *table.add_members();
+    member.set_address(orchestrator->GetAddress());
+    member.set_role(wire::ROLE_ORCHESTRATOR);
+    member.set_state(orchestrator == &active ? wire::MEMBER_STATE_ACTIVE
+                                             : wire::MEMBER_STATE_DRAINING);
+    orchestrator->min_gap_fraction = 2;
+    orchestrator->SetPrefillDelay(0);
+  }
+  fleet_.pool().SetMembers(table, "host-0");
+
+  ASSERT_TRUE(RunUntil(event_loop_, [&] {
+    fleet_.pool().RecordOfferedPrompt(1);
+    return active.starts.size() >= 2;
+  }));
+
+  EXPECT_TRUE(draining.starts.empty());
 }
 
 TEST_F(GroupedPoolTest, NextTurnReachesItsCacheInAnotherGroup) {

@@ -86,6 +86,12 @@ void OrchestratorPool::RecordOfferedPrompt(size_t token_count) {
 void OrchestratorPool::FillReport(wire::GatewayReport& report) const {
   report.set_offered_prompts_total(offered_prompt_count_);
   report.set_offered_prompt_tokens_total(offered_token_count_);
+  const TimePoint now = Clock::now();
+  for (const auto& [address, entry] : entries_) {
+    const OrchestratorLink& link = *entry.link;
+    if (link.IsAvailable(now) ? IsSlow(link) : !link.is_draining())
+      report.add_avoided_orchestrator_addresses(address);
+  }
 }
 
 void OrchestratorPool::SetMembers(const wire::ClusterTable& table,
@@ -218,6 +224,15 @@ std::map<std::string, Connection*> OrchestratorPool::ListConnections() const {
   return connections;
 }
 
+std::map<std::string, Connection*> OrchestratorPool::ListGroupConnections()
+    const {
+  std::map<std::string, Connection*> connections = ListConnections();
+  std::erase_if(connections, [this](const auto& entry) {
+    return foreign_addresses_.contains(entry.first);
+  });
+  return connections.empty() ? ListConnections() : connections;
+}
+
 const char* OrchestratorPool::DescribeOutage() const {
   return HasLink(&OrchestratorLink::is_isolated)
              ? kNoExpertHostMessage
@@ -267,7 +282,8 @@ void OrchestratorPool::ProbeSlowLinks() {
   for (auto& [address, entry] : entries_) {
     OrchestratorLink& link = *entry.link;
     if (IsSlow(link) && IsHealthy(link, now) && !IsForeign(link) &&
-        link.session_count() == 0 && link.load().session_count() == 0) {
+        !IsLeaving(link) && link.session_count() == 0 &&
+        link.load().session_count() == 0) {
       entry.probe.emplace(link);
     }
   }

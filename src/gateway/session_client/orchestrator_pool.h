@@ -61,6 +61,9 @@ class OrchestratorPool {
 
   // Returns the open connections, by orchestrator address.
   std::map<std::string, Connection*> ListConnections() const;
+  // The same for this gateway's group, unless it has none. Only those links are
+  // never idle, so their loss is always noticed within the liveness timeout.
+  std::map<std::string, Connection*> ListGroupConnections() const;
 
   // Returns the reason why no link is available.
   const char* DescribeOutage() const;
