@@ -16,7 +16,8 @@ void AvoidedWorkers::Update(const Membership& membership, TimePoint now) {
   std::map<std::string, TimePoint> start_times;
   for (const auto& [address, count] : counts_by_address) {
     const NodeRecord* node = membership.FindNode(address);
-    if (2 * count <= gateway_count || node == nullptr || !node->is_connected) continue;
+    if (2 * count <= gateway_count || node == nullptr || !node->is_connected)
+      continue;
     const std::string& machine = node->member.machine();
     start_times[machine] = start_times_.try_emplace(machine, now).first->second;
   }

@@ -18,9 +18,11 @@ TEST(AvoidedWorkersTest, RequiresAMajorityOfGatewaysForTheMinimumTime) {
     for (int index = 0; index < 2; ++index) {
       wire::Heartbeat gateway;
       gateway.mutable_member()->set_role(wire::ROLE_GATEWAY);
-      gateway.mutable_member()->set_address("gateway:" + std::to_string(index + 1));
+      gateway.mutable_member()->set_address("gateway:" +
+                                            std::to_string(index + 1));
       if (index < avoiding_count) {
-        gateway.mutable_gateway()->add_avoided_orchestrator_addresses("orchestrator:1");
+        gateway.mutable_gateway()->add_avoided_orchestrator_addresses(
+            "orchestrator:1");
       }
       membership.RecordHeartbeat(gateway, now);
     }

@@ -158,7 +158,8 @@ double DemandEstimator::GetCapacityFraction(const Node& node,
                    kMinCapacityFraction * predicted});
 }
 
-DemandEstimate DemandEstimator::Update(const Membership& membership, const AvoidedWorkers& avoided_workers,
+DemandEstimate DemandEstimator::Update(const Membership& membership,
+                                       const AvoidedWorkers& avoided_workers,
                                        TimePoint now) {
   const Duration elapsed_time =
       now - std::exchange(update_time_, now).value_or(now);

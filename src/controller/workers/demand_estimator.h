@@ -33,7 +33,8 @@ class DemandEstimator {
  public:
   explicit DemandEstimator(const WorkerOptions& options);
 
-  DemandEstimate Update(const Membership& membership, const AvoidedWorkers& avoided_workers, TimePoint now);
+  DemandEstimate Update(const Membership& membership,
+                        const AvoidedWorkers& avoided_workers, TimePoint now);
 
  private:
   // Counters, or their sums with exponentially decaying weights.

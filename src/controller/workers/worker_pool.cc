@@ -179,7 +179,9 @@ std::vector<WorkerPool::Worker*> WorkerPool::ListWorkers(
 }
 
 void WorkerPool::Resize(int target_count, bool may_shrink, TimePoint now) {
-  int usable_count = std::ranges::count_if(ListWorkers({State::kServing}), [](const Worker* worker) { return worker->observation.is_usable(); });
+  int usable_count = std::ranges::count_if(
+      ListWorkers({State::kServing}),
+      [](const Worker* worker) { return worker->observation.is_usable(); });
   for (Worker* worker : ListWorkers({State::kDraining})) {
     // A former leader may have begun to stop a drained worker, so one returns
     // to service only after a failed stop.
@@ -224,7 +226,8 @@ void WorkerPool::DrainWorkers(int count, TimePoint now) {
       (workers.size() + draining_count + kWorkersPerDrain - 1) /
       kWorkersPerDrain;
   std::ranges::stable_sort(workers, {}, [](const Worker* worker) {
-    return std::pair(!worker->observation.is_avoided, worker->observation.capacity);
+    return std::pair(!worker->observation.is_avoided,
+                     worker->observation.capacity);
   });
   for (int index = 0; index < std::min(count, max_count - draining_count);
        ++index) {

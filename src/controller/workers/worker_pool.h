@@ -25,7 +25,7 @@ struct WorkerObservation {
   // It has sessions or replicas, or a node that is not cordoned.
   bool is_in_use = false;
   bool is_admitting = false;  // Its orchestrator would take a new session.
-  bool is_avoided = false;  // As in AvoidedWorkers.
+  bool is_avoided = false;    // As in AvoidedWorkers.
   double capacity = 0;        // As in DemandEstimate.
 };
 
@@ -42,8 +42,8 @@ class WorkerPool {
   void Observe(const WorkerObservations& observations, bool is_leader,
                TimePoint now);
 
-  // Moves toward `target_count` usable, serving workers. Without `may_shrink`, it
-  // begins no drain, and stops no machine that it has not drained.
+  // Moves toward `target_count` usable, serving workers. Without `may_shrink`,
+  // it begins no drain, and stops no machine that it has not drained.
   void Resize(int target_count, bool may_shrink, TimePoint now);
 
   bool Contains(const std::string& machine) const {
