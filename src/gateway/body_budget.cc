@@ -13,7 +13,10 @@ constexpr int64_t kCompletionLogprobSize = 17;
 constexpr int64_t kChatLogprobSize = 62;
 constexpr int64_t kPromptLogprobSize = 61;
 
-constexpr int64_t kSmallBodyDivisor = 60;  // 4 MiB by default.
+constexpr int64_t kMaxUnreservedBodySize = 64 << 10;
+// Bodies of up to 4 MiB, by default, may use twice that beyond the budget. So
+// one large body never makes them wait.
+constexpr int64_t kSmallBodyDivisor = 60;
 
 }  // namespace
 
@@ -45,10 +48,18 @@ int64_t CountCertainPositions(const GenerationRequest& request) {
 bool BodyBudget::Reservation::TryReserve(int64_t byte_count) {
   Release();
   const int64_t max_count = budget_.max_byte_count_;
-  if (byte_count <= max_count / kSmallBodyDivisor) return true;
+  const int64_t small_count = max_count / kSmallBodyDivisor;
+  if (byte_count <= std::min(small_count, kMaxUnreservedBodySize)) return true;
   byte_count = std::min(byte_count, max_count);  // An estimate may be too high.
-  if (budget_.reserved_byte_count_ + byte_count > max_count) return false;
-  budget_.reserved_byte_count_ += byte_count_ = byte_count;
+  const int64_t capacity =
+      max_count + (byte_count <= small_count ? 2 * small_count : 0);
+  TenantShares& shares = budget_.shares_;
+  if (!shares.CanAcquire(tenant_id_, capacity) ||
+      shares.total_amount() + byte_count > capacity) {
+    return false;
+  }
+  byte_count_ = byte_count;
+  shares.Acquire(tenant_id_, byte_count);
   return true;
 }
 

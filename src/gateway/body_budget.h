@@ -7,6 +7,7 @@
 
 #include "gateway/api/error.h"
 #include "gateway/api/response_options.h"
+#include "gateway/tenant_shares.h"
 #include "model/generation_request.h"
 
 namespace moeserve {
@@ -20,27 +21,31 @@ int64_t EstimateBodySize(const GenerationRequest& request,
 // Returns the output tokens that `request` has whatever is sampled.
 int64_t CountCertainPositions(const GenerationRequest& request);
 
-// Keeps the large bodies of a gateway within the HTTP server's buffer memory,
+// Keeps the bodies of a gateway within the HTTP server's buffer memory,
 // beyond which it would reset them after their first bytes were billed.
 class BodyBudget {
  public:
   // The bytes of one body. `budget` must outlive it.
   class Reservation {
    public:
-    explicit Reservation(BodyBudget& budget) : budget_(budget) {}
+    Reservation(BodyBudget& budget, TenantId tenant_id)
+        : budget_(budget), tenant_id_(tenant_id) {}
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
     ~Reservation() { Release(); }
 
-    // Replaces the reservation, or else releases it and returns false. A small
-    // body needs none, so it never waits for large ones.
+    // Replaces the reservation, or else releases it and returns false. A tenant
+    // gets more only while it holds less than what is free. A body of up to
+    // 64 KiB needs none, so it never waits.
     bool TryReserve(int64_t byte_count);
     void Release() {
-      budget_.reserved_byte_count_ -= std::exchange(byte_count_, 0);
+      if (byte_count_ > 0)
+        budget_.shares_.Release(tenant_id_, std::exchange(byte_count_, 0));
     }
 
    private:
     BodyBudget& budget_;
+    const TenantId tenant_id_;
     int64_t byte_count_ = 0;
   };
 
@@ -53,7 +58,7 @@ class BodyBudget {
 
  private:
   int64_t max_byte_count_;
-  int64_t reserved_byte_count_ = 0;
+  TenantShares shares_{/*free_multiple=*/1};
 };
 
 }  // namespace moeserve

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "gateway/request/ownership_errors.h"
 #include "gateway/request_errors.h"
 
 namespace moeserve {
@@ -68,7 +69,7 @@ void BodyResponder::Advance() {
     if (unsent_error_) {
       SettleRequests(unsent_error_);
     } else if (ClaimRequests() && std::ranges::all_of(runners(), has_ended) &&
-               TryReserveMemory(EstimateSize())) {
+               TryReserveMemory(body_size_ ? *body_size_ : EstimateSize())) {
       StartFormatting();
     }
   }
@@ -82,6 +83,11 @@ void BodyResponder::Advance() {
       SettleRequests(unsent_error_);
     } else if (TryReserveMemory(byte_count)) {
       SendBody(*std::exchange(formatted_output_, nullptr));
+    } else if (state_ == State::kFormatting) {
+      // It waits without the body, and formats that again.
+      formatted_output_ = nullptr;
+      body_size_ = byte_count;
+      state_ = State::kGenerating;
     }
   }
   if (state_ == State::kFlushing) SettleDeliveredCancels();
@@ -116,7 +122,11 @@ void BodyResponder::HandleTick() {
 bool BodyResponder::TryReserveMemory(int64_t byte_count) {
   if (memory_.TryReserve(byte_count)) return true;
   if (!memory_wait_start_time_) memory_wait_start_time_ = Clock::now();
-  if (Clock::now() >= *memory_wait_start_time_ + kMaxMemoryWait) {
+  // The prompts of an array are settled one by one, and keep their response.
+  if (runners().size() == 1 && runners().front()->is_cancel_requested()) {
+    unsent_error_ = MakeCancelledError(runners().front()->content().header.id);
+    SettleRequests(/*error=*/std::nullopt);
+  } else if (Clock::now() >= *memory_wait_start_time_ + kMaxMemoryWait) {
     unsent_error_ = MakeUnavailableError(
         "overloaded", "the gateway's memory for large responses is full");
     SettleRequests(unsent_error_);

@@ -25,8 +25,8 @@ class BodyResponder : public Responder {
   enum class State { kGenerating, kFormatting, kFlushing, kSettling };
 
   void Advance() override;
-  // Returns true once the body has its memory. Fails the request after a
-  // timeout.
+  // Returns true once the body has its memory. Ends the request at a cancel or
+  // a timeout.
   bool TryReserveMemory(int64_t byte_count);
   int64_t EstimateSize() const;
   void StartFormatting();
@@ -40,7 +40,9 @@ class BodyResponder : public Responder {
   // Formats a large body, which would block the event loop.
   std::optional<TaskPool> formatter_;
   std::shared_ptr<Output> formatted_output_;  // Until it is sent.
-  BodyBudget::Reservation memory_{context_.body_budget};
+  BodyBudget::Reservation memory_{context_.body_budget,
+                                  runners().front()->tenant_id()};
+  std::optional<int64_t> body_size_;  // Once it has been formatted.
   std::optional<TimePoint> memory_wait_start_time_;
   State state_ = State::kGenerating;
   TimePoint settlement_start_time_;

@@ -145,6 +145,13 @@ absl::Status GenerationEndpoints::HandleGeneration(RequestKind kind,
   pending->admission.tenant_id = tenant_id;
   pending->admission.idempotency_key =
       pending->call.request.GetHeader("idempotency-key");
+  if (key_size > 0) {
+    // Only a refused repeat has reserved several slots for its key.
+    AdmissionRequest& request = pending->admission;
+    request.stream_count =
+        context_.quotas.GetResumeStreamCount(tenant_id, request.GetKeyHash());
+    request.is_repeat = request.stream_count > 1;
+  }
   const auto check_and_parse = [this, pending] {
     if (CheckLimits(pending->call, pending->admission,
                     CheckQuota(context_, pending->admission)))
@@ -235,23 +242,36 @@ bool GenerationEndpoints::HandleParsedRequest(
                     choice_count > 1 ? "n times the number of prompts"
                                      : "the number of prompts",
                     call.tenant.max_streams, stream_count)));
-    AdmitOversizedRequest(pending);
+    AdmitPossibleRepeat(pending, pending->resolution_error);
+    return false;
+  }
+  // New requests would take each slot before a repeat finds all that it needs.
+  const AdmissionRequest& request = pending->admission;
+  if (stream_count > 1 && !request.idempotency_key.empty() &&
+      !request.is_repeat &&
+      !context_.quotas.IsFlooding(request.tenant_id, Clock::now()) &&
+      CheckQuota(context_, request).excess == QuotaState::Excess::kStreams) {
+    AdmitPossibleRepeat(pending, /*new_request_error=*/std::nullopt);
     return false;
   }
   return AdmitRequest(pending) && !pending->resolution_error;
 }
 
-// The lookup is first, because a new request would wait for slots in vain.
-void GenerationEndpoints::AdmitOversizedRequest(
-    const std::shared_ptr<PendingRequest>& pending) {
-  const auto admit_repeat =
-      [this, pending](const absl::StatusOr<RequestRecord>& record) {
-        if (record.ok()) return void(AdmitRequest(pending));
-        Refuse(*pending,
-               MakeErrorResponse(absl::IsNotFound(record.status())
-                                     ? *pending->resolution_error
-                                     : ConvertLedgerError(record.status())));
-      };
+void GenerationEndpoints::AdmitPossibleRepeat(
+    const std::shared_ptr<PendingRequest>& pending,
+    std::optional<ApiError> new_request_error) {
+  const auto admit_repeat = [this, pending,
+                             error = std::move(new_request_error)](
+                                const absl::StatusOr<RequestRecord>& record) {
+    // A running request has its slots already.
+    pending->admission.is_repeat =
+        record.ok() && record->status != RequestStatus::kRunning;
+    if (record.ok() || !error) return void(AdmitRequest(pending));
+    Refuse(*pending,
+           MakeErrorResponse(absl::IsNotFound(record.status())
+                                 ? *error
+                                 : ConvertLedgerError(record.status())));
+  };
   const AdmissionRequest& request = pending->admission;
   if (request.idempotency_key.empty())
     return admit_repeat(absl::NotFoundError(""));

@@ -38,8 +38,9 @@ class GenerationEndpoints {
   void ParseRequest(const std::shared_ptr<PendingRequest>& pending);
   // Returns false if it refused the request, or must parse it again.
   bool HandleParsedRequest(const std::shared_ptr<PendingRequest>& pending);
-  // Only a repeat can succeed, if its request preceded a lower `max_streams`.
-  void AdmitOversizedRequest(const std::shared_ptr<PendingRequest>& pending);
+  // Looks the key up before the admission. `new_request_error` is optional.
+  void AdmitPossibleRepeat(const std::shared_ptr<PendingRequest>& pending,
+                           std::optional<ApiError> new_request_error);
   bool AdmitRequest(const std::shared_ptr<PendingRequest>& pending);
   void StartGeneration(PendingRequest& pending);
   // Returns true, or else sends a refusal.

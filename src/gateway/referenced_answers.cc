@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/json/parse.hpp>
 #include <limits>
 #include <memory>
 #include <utility>
@@ -54,6 +55,13 @@ std::optional<ChatMessage> DecodeAnswer(const RequestContext& context,
   // Only a cancel sends the withheld text.
   if (record.status == RequestStatus::kCancelled)
     answer.content += decoder.withheld_text();
+  // The client may have more of the last call than a checkpoint has.
+  if (record.status != RequestStatus::kCompleted &&
+      !answer.tool_calls.empty()) {
+    boost::system::error_code error;
+    boost::json::parse(answer.tool_calls.back().arguments, error);
+    if (error) answer.tool_calls.pop_back();
+  }
   for (int index = 0; ToolCall & call : answer.tool_calls) {
     call.id = MakeToolCallId(record.id, index++);
     if (call.arguments.empty()) call.arguments = "{}";

@@ -14,14 +14,21 @@ namespace moeserve {
 
 struct AdmissionRequest {
   std::optional<RequestHash> GetResumeHash() const {
-    if (resume_id.empty()) return std::nullopt;
-    return HashRequestId(resume_id);
+    if (!resume_id.empty()) return HashRequestId(resume_id);
+    if (is_repeat) return GetKeyHash();
+    return std::nullopt;
+  }
+  // No request id has a line break.
+  RequestHash GetKeyHash() const {
+    return HashRequestId("\n" + idempotency_key);
   }
 
   TenantId tenant_id = 0;
   int stream_count = 1;
   std::string resume_id;        // Empty for a POST.
   std::string idempotency_key;  // Empty means none.
+  // The ledger is known to have its key, so it has the priority of a resume.
+  bool is_repeat = false;
 };
 
 // Returns the state that `request` meets now. A request that exceeds a lowered

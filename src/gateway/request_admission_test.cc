@@ -57,6 +57,22 @@ TEST_F(RequestAdmissionTest, RefusedResumeReservesTheSlotsOfAllChoices) {
   EXPECT_EQ(WaitForStatus(StartStream(10)), 200);
 }
 
+TEST_F(RequestAdmissionTest, RefusedRepeatReservesItsSlotsButANewKeyDoesNot) {
+  SetQuota(6, kUnlimited);
+  InterruptChoices({{"idempotency-key", "old"}});
+  AddOtherStreams(3);
+  EXPECT_EQ(WaitForStatus(StartChoices({{"idempotency-key", "new"}})), 429);
+  EXPECT_EQ(WaitForStatus(StartStream(10)), 200);
+
+  EXPECT_EQ(WaitForStatus(StartChoices({{"idempotency-key", "old"}})), 429);
+
+  AddOtherStreams(-2);
+  EXPECT_EQ(WaitForStatus(StartStream(10)), 429);
+  EXPECT_EQ(WaitForStatus(StartChoices({{"idempotency-key", "old"}})), 200);
+  AddOtherStreams(-1);
+  EXPECT_EQ(WaitForStatus(StartStream(10)), 200);
+}
+
 TEST_F(RequestAdmissionTest, ChoicesOfAResumeWaitForTheOtherGateways) {
   SetQuota(12, kUnlimited);
   const std::string id = InterruptChoices();

@@ -8,6 +8,8 @@ import pytest
 from harness.constraints import (END_TOKEN, FUNCTIONS, PERSON_SCHEMA, TOOL_CALL_MARKER,
                                  join_tool_calls, make_format_fields, make_tool, make_tools)
 from harness.expectations import assert_error
+from harness.ledger import get_ledger
+from harness.load import wait_for_record
 from harness.sdk import call_sdk
 from harness.typed_events import read_events
 
@@ -195,6 +197,25 @@ def test_reference_to_a_call_equals_the_call_itself(cluster, client, fields, is_
     unknown_call = {"type": "item_reference", "id": f"fc_{response['id']}_{len(results)}"}
     assert_error(send_turn(client, [unknown_call]), 400, "input[1].id")
     assert_error(send_turn(cluster.make_client(tenant=1), references[-1:]), 400, "input[1].id")
+
+
+def test_reference_to_a_call_that_is_partly_on_record_gets_400(cluster, client):
+    response = client.complete(RESPONSES | PARALLEL).parse_json()
+    wait_for_record(client, response["id"], "completed")
+    # As after the loss of its gateway: the checkpoint lacks the end of the last call.
+    count = len(response["token_ids"]) - 2
+    get_ledger(cluster).run_sql(
+        f"UPDATE streams SET tokens = substr(tokens || recent_tokens, 1, {4 * count}), "
+        f"recent_tokens = '' WHERE id = '{response['id']}'; "
+        f"UPDATE requests SET status = 'failed', billed_tokens = {count} "
+        f"WHERE id = '{response['id']}'")
+
+    first, last = (client.complete(RESPONSES | {"max_output_tokens": 1, "input": [
+        QUESTION, {"type": "item_reference", "id": response["output"][index]["id"]}]})
+        for index in (0, -1))
+
+    assert first.status == 200
+    assert_error(last, 400, "input[1].id")
 
 
 @pytest.mark.parametrize("fields, param", [

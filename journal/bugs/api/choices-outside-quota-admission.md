@@ -15,8 +15,10 @@
 finds choices, the resume returns that slot and is admitted again as a whole. A waiting resume reserves, and gossips, its number of slots, so its retries are decided without a lookup.
 Every error response passes `PrepareRetry`, which restarts the window if there is a retry hint. That now includes 503s.
 
-**Rejected.** The number of choices in the request id: it would save the second admission, but ids of 0.8.0 need that anyway. A reservation for a refused keyed POST: it
-cannot be told from a new request without a query.
+**Rejected.** The number of choices in the request id: it would save the second admission, but ids of 0.8.0 need that anyway.
+
+**A wrong guess.** I first gave a refused keyed POST no reservation, because only a query tells it from a new request. The tester of this change, a model, showed a repeat of `n: 4` that got 68 429s while 183 newer
+requests were served. A keyed POST that lacks some of several slots is now looked up, unless its tenant floods, and a repeat reserves them under the hash of its key.
 
 **Cost.** A resume with choices may wait for one more sync of the gateways, at most 50 ms. A keyed POST that gets 503 adds an item to the batch of window restarts. Gateways of 0.8.0 reserve one slot for a peer's resume.
 

@@ -12,8 +12,16 @@ The first tester's script expected 200. A copy that accepts this refusal shows n
 
 **Rejected.** An upper bound from `max_tokens`: a chat without it would be refused although its answer is short. A reservation from the accept on: it would limit long generations that never coincide.
 
-**Cost.** A large body may wait, in steps of a checkpoint interval. A client that reads one slowly makes the others of over 4 MiB wait, for up to 60 s.
+**Three defects of the first fix**, found by the tester of this change, a model:
 
-**Open.** The event loop still copies a body whole, which stalls it for most of a second at 237 MB, and 16 MiB of other buffers can still get the largest body reset. Writing bodies in pieces would fix both.
+| Symptom | Fix |
+|---|---|
+| A cancel waited with its body, which was then sent and billed | It ends the wait, without a bill |
+| A body above its estimate waited after it was formatted, so memory grew by 122 MiB with each | It is dropped, and formatted again once its real size fits |
+| Bodies under 4 MiB were not counted, so 30 of 100 slow readers were reset and billed | All above 64 KiB count, with a share for each tenant |
 
-**Tests.** `BodyBudgetTest`.
+**Cost.** A body may wait, in steps of a checkpoint interval, and is then sometimes formatted twice. Slow readers that fill the budget make other bodies of over 64 KiB wait, for up to 60 s.
+
+**Open.** The event loop still copies a body whole, which stalls it for most of a second at 237 MB, and 8 MiB of incomplete requests and streams beside a full budget can still get the largest body reset. Writing bodies in pieces would fix both.
+
+**Tests.** `BodyBudgetTest` and `BodyReservationTest`.

@@ -176,7 +176,8 @@ class InputItemReader {
         find_answer_ ? find_answer_(request_id, call_index) : std::nullopt;
     if (!answer) {
       return MakeValueError(item.GetPath("id"),
-                            "the id of a call whose request is in its resume "
+                            "the id of a call that is on record in full, and "
+                            "whose request is in its resume "
                             "window; otherwise send the call itself",
                             json::string(id));
     }
