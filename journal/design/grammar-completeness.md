@@ -44,3 +44,7 @@ and uses only its own if no property is required.
 | Compiling the record | 13 to 16 | 24 to 29 |
 | Compiling `format: email` | 870 to 960 | 230 to 250 |
 | Compiling 5,000 properties | 12,200 to 16,200 | 14,300 to 19,800 |
+
+Goodput in tokens/s, with `standard` on 4 cores of a machine whose load average was near 120, 12 closed-loop clients and 12 s a run, alternated:
+`chat` 653, 607 and 459; `structured` 561, 714 and 746. The worst pair gives 86% and the means 118%, so the noise exceeds the difference.
+A mask adds about 10 to 50 µs to the several milliseconds of CPU time that a token took in those runs.
