@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(moeserve VERSION 0.8.0 LANGUAGES C CXX)
+project(moeserve VERSION 0.9.0 LANGUAGES C CXX)
 
 option(MOESERVE_BUILD_TESTS "Build tests and microbenchmarks" ON)
 option(MOESERVE_BUILD_FUZZERS "Build libFuzzer targets; requires clang" OFF)

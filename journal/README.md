@@ -93,6 +93,9 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [One owner for each request, as a state machine](design/request-ownership.md)
 - [Simulating the request path](design/request-simulation.md)
 - [One path for new requests, resumes and repeats](design/request-state-machine.md)
+- [A grammar that masks only invalid outputs](design/grammar-completeness.md)
+- [The ledger decides which prompt tokens are paid for](design/paid-prefixes.md)
+- [A restore checks its result](design/restore-checks.md)
 - [The Responses API without stored responses](design/responses-api.md)
 - [A restore is the union of two copies](design/restore-union.md)
 - [Restoring a dump without reviving keys](design/restore.md)
