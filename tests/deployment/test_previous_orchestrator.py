@@ -31,7 +31,8 @@ def test_previous_orchestrator_gives_the_tokens_of_the_reference(start_cluster):
                 assert_choices_match(client.complete(body).parse_json()["choices"],
                                      *cluster.run_reference([body]))
             # A grammar can have a newer format.
-            body = BODY | make_format_fields(PERSON_SCHEMA) | {"ignore_eos": False}
+            body = BODY | make_format_fields(PERSON_SCHEMA) | {
+                "max_tokens": 30, "ignore_eos": False}
             response = client.complete(body)
             if response.status != 503:
                 assert_choices_match(response.parse_json()["choices"],
