@@ -168,6 +168,17 @@ def test_a_bad_dump_changes_nothing(create_ledger, dump_file, statement, removed
     assert len(target.list_key_ids("kept")) == 1
 
 
+def test_a_dump_with_a_changed_function_is_refused(create_ledger, dump_file):
+    ledger = create_ledger("source")
+    ledger.run_command("tenant", "create", "acme")
+    ledger.run_command("backup", dump_file)
+    dump_file.write_bytes(dump_file.read_bytes().replace(b"prompt_calls + ", b"prompt_calls * "))
+
+    result = ledger.run_command("restore", dump_file, check=False)
+
+    assert result.returncode == 1 and "does not match its checksum" in result.stderr
+
+
 def test_backup_refuses_a_database_without_a_ledger(create_ledger, dump_file):
     result = create_ledger("empty").run_command("backup", dump_file, check=False)
 

@@ -11,3 +11,7 @@
 **Cost.** Some files now need `--decimal-separator`. A list with outdated states needs `--ignore-columns=state`, and so does the repeat of an import that has changed `suspended`.
 
 **Tests.** `TenantCsvTest`, `test_an_edited_state_is_refused_and_an_edited_suspension_is_applied`, `test_an_exported_list_restores_every_setting`.
+
+**Found in the fix** by a second tester, a model. An exported `0.5` still decided its own column, so a typed `1,125` became 1125; now no weight may have two readings.
+An `active` tenant that had reached its cap since the export was refused; the two states now count as one. Tenants that a sort had moved above the header were
+skipped as titles, as in 0.8.0; a row there with a name and a valid setting is now an error.

@@ -12,6 +12,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "base/crypto.h"
 #include "base/status_macros.h"
+#include "cli/admin/dump_checksum.h"
 #include "cli/admin/postgres_tool.h"
 #include "cli/admin/restore_script.h"
 
@@ -107,13 +108,14 @@ absl::Status BackUpLedger(const postgres::Connection& connection,
   const std::string partial_path =
       fmt::format("{}.{}.partial", dump_file.string(), GenerateRandomHex(4));
   ASSIGN_OR_RETURN(const File partial_file,
-                   File::Open(partial_path, O_WRONLY | O_CREAT | O_EXCL, 0600));
+                   File::Open(partial_path, O_RDWR | O_CREAT | O_EXCL, 0600));
   const absl::Cleanup remove_partial_file = [&] {
     unlink(partial_path.c_str());
   };
   RETURN_IF_ERROR(
       RunPostgresTool({"pg_dump", "--format=custom", "--no-password"},
                       partial_file.descriptor(), connection.GetSettings()));
+  RETURN_IF_ERROR(AppendDumpChecksum(partial_file));
   RETURN_IF_ERROR(partial_file.Sync());
   if (std::rename(partial_path.c_str(), dump_file.c_str()) != 0) {
     return absl::ErrnoToStatus(errno, dump_file.string());
@@ -127,6 +129,8 @@ absl::StatusOr<boost::json::array> RestoreLedger(
     postgres::Connection& connection, const std::filesystem::path& dump_file,
     UnverifiedKeys unverified_keys) {
   // Rejects a damaged dump before the restore blocks the ledger.
+  ASSIGN_OR_RETURN(const File dump, File::Open(dump_file, O_RDONLY));
+  RETURN_IF_ERROR(VerifyDumpChecksum(dump));
   ASSIGN_OR_RETURN(const File null_device, File::Open("/dev/null", O_WRONLY));
   RETURN_IF_ERROR(WriteDumpAsSql(dump_file, null_device.descriptor()));
 

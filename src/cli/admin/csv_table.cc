@@ -71,12 +71,14 @@ absl::StatusOr<CsvTable> ParseCsvTable(const std::string& text,
     std::vector<Cells>& rows = records.rows;
     for (size_t index = 0; index < std::min(rows.size(), header_index);
          ++index) {
-      Cells& columns = rows[index];
+      Cells columns = rows[index];
       std::ranges::transform(columns, columns.begin(), NormalizeColumnName);
       if (std::ranges::count(columns, key_column) == 0) continue;
       header_index = index;
-      table =
-          CsvTable{index + 1, columns, {rows.begin() + index + 1, rows.end()}};
+      table = CsvTable{index + 1,
+                       columns,
+                       {rows.begin() + index + 1, rows.end()},
+                       {rows.begin(), rows.begin() + index}};
       if (records.has_open_quote)
         table = MakeRowError(rows.size() + 1, "a quote is not closed");
     }

@@ -14,6 +14,7 @@ struct CsvTable {
   size_t header_row_number = 0;
   Cells columns;
   std::vector<Cells> rows;  // Those below the header.
+  std::vector<Cells> title_rows;
 };
 
 // Parses CSV as spreadsheets save it, delimited by commas, semicolons or tabs.

@@ -133,11 +133,25 @@ std::vector<TenantUpdate> ParseColumn(const CsvTable& table, size_t index,
 absl::StatusOr<char> FindDecimalSeparator(const CsvTable& table, size_t index) {
   const auto with_point = ParseColumn(table, index, '.');
   const auto with_comma = ParseColumn(table, index, ',');
-  if (with_comma.size() > with_point.size()) return ',';
-  if (with_comma.size() < table.rows.size() || with_point == with_comma)
-    return '.';
-  const size_t row_index =
+  size_t row_index =
       std::ranges::mismatch(with_point, with_comma).in1 - with_point.begin();
+  if (table.columns[index] == "weight") {
+    // Exported and typed cells share this column, so neither is evidence.
+    row_index =
+        std::ranges::find_if(table.rows,
+                             [&](const Cells& cells) {
+                               return index < cells.size() &&
+                                      std::islessgreater(
+                                          ParseCellNumber(cells[index], '.'),
+                                          ParseCellNumber(cells[index], ','));
+                             }) -
+        table.rows.begin();
+  } else if (with_point.size() != with_comma.size() ||
+             with_point.size() < table.rows.size()) {
+    row_index = table.rows.size();
+  }
+  if (row_index == table.rows.size())
+    return with_comma.size() > with_point.size() ? ',' : '.';
   return MakeRowError(table.header_row_number + 1 + row_index,
                       QuoteCell(table.rows[row_index][index]) +
                           " is ambiguous; pass --decimal-separator=point "
@@ -167,6 +181,13 @@ absl::StatusOr<std::vector<TenantUpdate>> ParseRows(
     const CsvTable& table, const std::string& decimal_separators) {
   std::vector<TenantUpdate> updates;
   std::map<std::string, size_t> row_number_by_name;
+  // A file that was sorted with its header has tenants above it.
+  for (size_t index = 0; index < table.title_rows.size(); ++index) {
+    const auto update =
+        ParseRow(table.columns, table.title_rows[index], decimal_separators);
+    if (update.ok() && *update != TenantUpdate{.name = update->name})
+      return MakeRowError(index + 1, "a tenant must be below the header row");
+  }
   size_t row_number = table.header_row_number;
   for (const Cells& cells : table.rows) {
     ++row_number;
@@ -217,9 +238,9 @@ absl::Status CheckStateCell(const TenantUpdate& update, const Tenant* current,
                             const Tenant& result) {
   const auto has_state = [&](const Tenant& tenant) {
     return update.state == GetStateName(tenant) ||
-           // The cap may have been reached in another month or ledger.
-           (update.state == "cap_reached" && !tenant.is_suspended &&
-            tenant.monthly_expert_calls != kUnlimited);
+           // These two change by themselves after an export.
+           ((update.state == "cap_reached" || update.state == "active") &&
+            !tenant.is_suspended && tenant.monthly_expert_calls != kUnlimited);
   };
   if (!update.state || has_state(result) ||
       (current != nullptr ? has_state(*current)

@@ -46,13 +46,19 @@ TEST(TenantCsvTest, EachColumnHasItsOwnDecimalSeparator) {
   ASSERT_OK_AND_ASSIGN(
       const auto updates,
       ParseTenantCsv(
-          "name;weight;monthly_expert_calls\na;0.5;2.000.000\nb;1.125;500.000",
+          "name;weight;monthly_expert_calls\na;0.5;2.000.000\nb;1.1250;500.000",
           {}));
   EXPECT_EQ(
       updates,
       (std::vector<TenantUpdate>{
           {.name = "a", .weight = 0.5, .monthly_expert_calls = 2'000'000},
           {.name = "b", .weight = 1.125, .monthly_expert_calls = 500'000}}));
+}
+
+TEST(TenantCsvTest, AnActiveTenantMayHaveReachedItsCapSinceTheExport) {
+  const Tenant tenant{
+      .name = "a", .monthly_expert_calls = 5, .is_cap_reached = true};
+  EXPECT_OK(CheckStateCell({.name = "a", .state = "active"}, &tenant, tenant));
 }
 
 TEST(TenantCsvTest, ErrorsNameTheRowAndTheCause) {
@@ -75,6 +81,9 @@ TEST(TenantCsvTest, ErrorsNameTheRowAndTheCause) {
            {"name;weight;monthly_expert_calls\na;1.125;2.000.000",
             "row 2: \"1.125\" is ambiguous"},
            {"name,suspended,state\na,false,paused", "row 2: state must be"},
+           {"name;weight\na;0.5\nb;1,125", "row 3: \"1,125\" is ambiguous"},
+           {"acme,true\nname,suspended\nzeta,true",
+            "row 1: a tenant must be below"},
            {"name,state\na,suspended", "row 1: the column state is read-only"},
            {"name,suspended\na,maybe", "row 2: suspended must be"},
            {"name\n\"a\nb", "row 2: a quote is not closed"}}) {
