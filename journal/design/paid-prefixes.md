@@ -51,4 +51,22 @@ of the orchestrator and the protocol, and 190 of tests and the simulation. The w
 
 ## Cost
 
-To be measured.
+`tools/ledger_soak.py --rate 1650 --streams 30000 --duration 40 --rows 20000 --resume-window 900`, with the primary, the standby and the load on five cores of a machine whose other
+cores were overloaded. Figures are of the last 20 s. The load now has prompts, of which 40% are next turns and the others share a prefix of every length, as in `peak`. The runs precede the last changes of the search.
+
+| Run, in order | Primary's cores | Accept p50, p99, with the lookup | WAL |
+|---|---|---|---|
+| Before | 2.5 | 58, 135 ms | 16.5 MB/s |
+| After | 2.9 | 139, 594 ms | 17.9 MB/s |
+| Before | 2.2 | 47, 94 ms | 16.7 MB/s |
+| After | 2.9 | 88, 241 ms | 18.0 MB/s |
+| Before | 2.3 | 50, 114 ms | 16.5 MB/s |
+
+**The target of 15% more CPU time is missed**: it is 16 to 32%. A third run after the change was cut off. No run was long enough to expire a row, and `peak` and `multi-turn` were not measured.
+Most of the increase is the lookup: five index probes in PL/pgSQL for a request, and a statement for every two requests. Its pacing adds up to 36 ms with 36 gateways.
+
+Wrong guesses, all found by load:
+
+- The first version took over 5 s for a batch. Its load had prompts that were a system prompt and four tokens, each of which a lookup visited, and the request id was in both indexes.
+- Each lookup waited for the standby, as every read of a gateway does, which added 800 commits/s. The accept that follows waits in any case.
+- A limit of four earlier prompts below the known count hid an answer behind five branches of it (the bills tester, a model). Only prompts that do not match count now.

@@ -133,14 +133,17 @@ void CachedTokenLookup::AddHistories(const PrefixMatch& match,
                     has_ended});
   ChoiceDecoder decoder(context_.tokenizer, content->generation,
                         content->options);
+  int matching_choice_count = content->generation.choice_count;
   for (const TokenId token : match.tokens) {
-    if (decoder.order().is_finished()) break;
+    if (decoder.order().is_finished() || matching_choice_count == 0) break;
     History& history = histories[first_index + decoder.order().next_choice()];
     PrefixMatch& choice = history.match;
     if (MatchesWholeOutput(choice) &&
         choice.matched_token_count < std::ssize(prompt_) &&
         prompt_[choice.matched_token_count] == token) {
       ++choice.matched_token_count;
+    } else if (MatchesWholeOutput(choice)) {
+      --matching_choice_count;
     }
     ++choice.recorded_token_count;
     history.is_complete |=

@@ -184,3 +184,22 @@ def test_oldest_of_many_answers_to_one_prompt_is_paid_once(start_cluster):
 
     with check_known_issue():
         assert cached_count == 64 + 39
+
+
+@mark_known_issue("a repeat of a prompt does not wait for the bill of the first request")
+def test_prompt_that_is_repeated_before_its_commit_is_paid_once(start_cluster):
+    cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
+                            orchestrator_flag=NO_CACHE_FLAGS)
+    client = cluster.make_client(gateway=1)
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as pause:
+        reply = executor.submit(generate_reply, cluster.make_client(),
+                                {"prompt": PROMPT, "max_tokens": 160})
+        wait_for_accept(client)
+        with cluster.freeze_postgres():
+            reply.result()
+            pause.enter_context(freeze_processes(cluster.get_pids("gateway")[:1]))
+        body = {"prompt": PROMPT, "max_tokens": 1}
+        cached_count = get_cached_count(wait_for_status(client, body, 200))
+
+    with check_known_issue():
+        assert cached_count == 199

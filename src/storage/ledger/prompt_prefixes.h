@@ -43,8 +43,7 @@ struct PrefixMatch {
   int recorded_token_count = 0;  // What it is billed for if it ends now.
   // The age of its owner's lease, if the owner may still record deliveries.
   std::optional<Duration> renewal_age;
-  // As in RequestRecord. Set if it has several choices and the query extends
-  // its prompt.
+  // As in RequestRecord. Set if the query may continue one of several choices.
   std::vector<TokenId> tokens;
   std::string payload;
 };

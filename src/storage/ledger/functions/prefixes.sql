@@ -76,9 +76,7 @@ RETURNS SETOF prefix_match LANGUAGE plpgsql STABLE AS $$
 DECLARE
   page_count integer := count_hashed_pages(prompt_hashes);
   row_budget integer := 256;  -- Each 4 KiB that is returned counts as a row.
-  -- Of prompts that end before `known_count`. Their outputs seldom reach beyond it, and
-  -- those of a tenant with a system prompt can have any length.
-  short_prompt_budget integer := 4;
+  miss_budget integer := 8;  -- Of stems that have no row with a matching suffix.
   is_last_group boolean := false;
   block_index integer;
   block_hashes bytea;
@@ -119,8 +117,10 @@ BEGIN
           SELECT tokens || recent_tokens AS tokens, ended_at, lease_id, cached_tokens,
                  count_recorded_tokens(requests, streams) AS recorded_count
           FROM streams JOIN requests USING (id) WHERE id = prefixes.id OFFSET 0) AS state
-        WHERE stem_end + length(suffix) / 4 > known_count
-           OR suffix = substr(prompt, 4 * stem_end + 1, length(suffix))
+        -- The suffix must match entirely, or beyond `known_count`.
+        WHERE substr(suffix, 1, 4 * greatest(known_count + 1 - stem_end, 0))
+              = substr(prompt, 4 * stem_end + 1,
+                       least(length(suffix), 4 * greatest(known_count + 1 - stem_end, 0)))
       LOOP
         EXIT WHEN row_budget <= 0;
         row_budget := row_budget - 1;
@@ -138,7 +138,8 @@ BEGIN
               AND NOT EXISTS (SELECT FROM replayed_leases WHERE lease_id = other.lease_id);
         END IF;
         IF other.choice_count > 1 AND result.matched_tokens = result.prompt_tokens
-           AND length(prompt) / 4 > result.prompt_tokens THEN
+           AND length(prompt) / 4 > result.prompt_tokens AND (other.ended_at IS NULL
+             OR position(substr(prompt, 4 * result.prompt_tokens + 1, 4) IN other.tokens) > 0) THEN
           result.tokens := other.tokens;
           result.payload := read_payload(other.id);
           row_budget := row_budget - (length(result.tokens) + length(result.payload)) / 4096;
@@ -157,12 +158,13 @@ BEGIN
         known_count := greatest(known_count, least(
           result.matched_tokens, result.prompt_tokens + other.recorded_count - 1));
         -- It has paid for a part of its prompt, so no shorter one continues past that.
+        -- A scored prompt has no cached token, whatever was paid for.
         is_last_group := is_last_group OR (
-          other.choice_count > 0 AND result.matched_tokens >= result.prompt_tokens
-          AND other.cached_tokens < result.prompt_tokens - 1);
+          result.matched_tokens >= result.prompt_tokens
+          AND other.cached_tokens BETWEEN 1 AND result.prompt_tokens - 2);
       END LOOP;
-      short_prompt_budget := short_prompt_budget - (stem_end + 4 < known_count)::integer;
-      EXIT pages WHEN is_last_group OR row_budget <= 0 OR short_prompt_budget = 0;
+      miss_budget := miss_budget - (NOT FOUND)::integer;
+      EXIT pages WHEN is_last_group OR row_budget <= 0 OR miss_budget = 0;
       EXIT WHEN stem_key = '';
       stem_bound := substr(stem_key, 1, length(stem_key) - 4);
     END LOOP;

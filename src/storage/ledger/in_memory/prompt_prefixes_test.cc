@@ -140,6 +140,21 @@ TEST_F(PromptPrefixTest, FindsPagesOfAnEarlierBlock) {
   }
 }
 
+TEST_F(PromptPrefixTest, BranchesAndScoredPromptsDoNotHideAnOutput) {
+  StartGateway(Backend::kPostgres);
+  const Tokens prompt = DrawTokens(200);
+  SettleOutput(AcceptPrompt(prompt), MakeTokens(300));
+  for (int length = 10; length <= 100; length += 10)
+    SettleOutput(AcceptPrompt(JoinTokens(prompt, MakeTokens(length))), {1});
+  NewRequest scored = MakeRequest();
+  scored.paid_prompt = JoinTokens(prompt, MakeTokens(120));
+  scored.prompt_token_count = 320;
+  scored.cached_token_count = 0;
+  SettleOutput(Accept(*gateway_, scored), {1});
+
+  EXPECT_EQ(CountPaidTokens(JoinTokens(prompt, MakeTokens(310))), 499);
+}
+
 TEST_F(PromptPrefixTest, CountsOnlyRecordedDeliveries) {
   StartGateway(Backend::kPostgres);
   const Tokens prompt = DrawTokens(200);
