@@ -220,7 +220,7 @@ wire::OrchestratorLoad Orchestrator::GetLoad() const {
   const SchedulerStatistics statistics = scheduler_.GetStatistics();
   wire::OrchestratorLoad load;
   load.set_thread_count(thread_count_);
-  load.set_serves_kv_pages(true);
+  load.set_serves_kv_pages(true);  // Gateways of 0.8.0 require it.
   load.set_session_count(statistics.running_sequence_count);
   load.set_prefill_delay_seconds(ToSeconds(statistics.prefill_delay));
   load.set_prefill_seconds_per_token(statistics.prefill_seconds_per_token);

@@ -147,7 +147,6 @@ void FakeOrchestrator::SendEvents(Connection& connection,
   events.mutable_load()->set_is_isolated(expert_deadline_seconds_ > 0);
   events.mutable_load()->set_expert_deadline_seconds(expert_deadline_seconds_);
   events.mutable_load()->set_thread_count(1);
-  events.mutable_load()->set_serves_kv_pages(serves_kv_pages);
   events.mutable_load()->set_session_count(sessions_.size());
   events.mutable_load()->set_prefill_delay_seconds(prefill_delay_seconds_);
   events.mutable_load()->set_is_draining(is_draining_);

@@ -43,7 +43,6 @@ class FakeOrchestrator {
   bool is_ignoring_commands = false;
   float min_gap_fraction = 0;  // Of a gap limit that every gap exceeds.
   bool sends_routing_reports = false;
-  bool serves_kv_pages = false;
   bool is_idle = false;               // As in the last SessionCommands.
   std::vector<uint32_t> page_hashes;  // In every routing report.
   int cached_token_count = 0;

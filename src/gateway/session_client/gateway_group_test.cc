@@ -204,17 +204,11 @@ TEST_F(GroupedPoolTest, NextTurnReachesItsCacheInAnotherGroup) {
 }
 
 TEST_F(GroupedPoolTest, OnlyUnusedLinksToOtherGroupsBecomeIdle) {
-  FakeOrchestrator& previous_release = *foreign_.front();
   FakeOrchestrator& foreign = *foreign_.back();
-  for (FakeOrchestrator* orchestrator : {own_.front().get(), &foreign}) {
-    orchestrator->serves_kv_pages = true;
-    orchestrator->SetPrefillDelay(0);
-  }
 
   ASSERT_TRUE(RunUntil(event_loop_, [&] { return foreign.is_idle; }));
 
   EXPECT_FALSE(own_.front()->is_idle);
-  EXPECT_FALSE(previous_release.is_idle);
   OrchestratorLink* link =
       fleet_.pool().SelectLink({}, ListOtherAddresses(foreign));
   ASSERT_NE(link, nullptr);
@@ -224,8 +218,6 @@ TEST_F(GroupedPoolTest, OnlyUnusedLinksToOtherGroupsBecomeIdle) {
 
 TEST_F(GroupedPoolTest, IdleLinkStaysAvailableUntilItsPeerCanAnswerACommand) {
   FakeOrchestrator& foreign = *foreign_.back();
-  foreign.serves_kv_pages = true;
-  foreign.SetPrefillDelay(0);
   ASSERT_TRUE(RunUntil(event_loop_, [&] { return foreign.is_idle; }));
   OrchestratorLink* link =
       fleet_.pool().SelectLink({}, ListOtherAddresses(foreign));

@@ -171,7 +171,6 @@ TEST_F(GenerationTest, LeavesDrainingOrchestratorAndDiscardsItsLateTokens) {
 }
 
 TEST_F(GenerationTest, DrainMovesASessionAfterItsPrefillAndNamesItsSource) {
-  first_->serves_kv_pages = true;
   first_->SetTokenLimit(0);
   Start();
   ASSERT_TRUE(RunUntil(event_loop_, [this] { return !admissions_.empty(); }));
@@ -186,7 +185,7 @@ TEST_F(GenerationTest, DrainMovesASessionAfterItsPrefillAndNamesItsSource) {
   EXPECT_EQ(second->starts.at(0).prefix_source(), first_->GetAddress());
 }
 
-TEST_F(GenerationTest, PrefixSourceHasMorePagesThanTheTargetAndServesThem) {
+TEST_F(GenerationTest, PrefixSourceHasMorePagesThanTheTarget) {
   const OrchestratorLink& source = *fleet_.pool().SelectLink({});
   const auto second = fleet_.AddOrchestrator();
   const OrchestratorLink& target =
@@ -194,11 +193,8 @@ TEST_F(GenerationTest, PrefixSourceHasMorePagesThanTheTargetAndServesThem) {
   const RoutingRequest request{.token_count = 130, .page_hashes = {2, 4}};
   first_->sends_routing_reports = true;
   first_->page_hashes = {2, 4};
-  first_->SetDraining();
-  ASSERT_TRUE(RunUntil(event_loop_, [&] { return source.is_draining(); }));
   EXPECT_EQ(fleet_.pool().FindPrefixSource(request, target), nullptr);
 
-  first_->serves_kv_pages = true;
   first_->SetDraining();
 
   EXPECT_TRUE(RunUntil(event_loop_, [&] {
@@ -220,10 +216,11 @@ class PrefixMoveTest : public GenerationTest {
         std::span(long_request_.prompt).first(kPrefixTokenCount));
     first_->page_hashes.assign(page_hashes.begin(), page_hashes.end());
     first_->cached_token_count = kPrefixTokenCount;
-    first_->sends_routing_reports = first_->serves_kv_pages = true;
+    first_->sends_routing_reports = true;
     first_->SetPrefillDelay(3);
-    ASSERT_TRUE(
-        RunUntil(event_loop_, [&] { return holder.load().serves_kv_pages(); }));
+    ASSERT_TRUE(RunUntil(event_loop_, [&] {
+      return holder.load().prefill_delay_seconds() > 0;
+    }));
   }
 
   void RunMovedRequest() {

@@ -54,7 +54,7 @@ bool OrchestratorLink::IsAvailable(TimePoint now) const {
 }
 
 bool OrchestratorLink::CanSendPages(TimePoint now) const {
-  return HasRecentMessage(now) && load().serves_kv_pages() &&
+  return HasRecentMessage(now) && view_.has_load() &&
          silence_ < stall_timeout_ / 2 && !is_isolated();
 }
 
@@ -187,8 +187,7 @@ void OrchestratorLink::CheckResponsiveness(Duration interval) {
 }
 
 void OrchestratorLink::UpdateIdleState(bool is_foreign, Duration interval) {
-  const bool is_unused =
-      is_foreign && sessions_.empty() && load().serves_kv_pages();
+  const bool is_unused = is_foreign && sessions_.empty() && view_.has_load();
   unused_time_ = is_unused ? unused_time_ + interval : Duration::zero();
   SetIdle(unused_time_ >= kIdleDelay);
 }
