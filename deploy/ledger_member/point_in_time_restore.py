@@ -31,7 +31,7 @@ def export_latest_ledger(config: MemberConfig, archive: Archive, start_time: int
     while True:
         try:
             _, branch = prepare_replay(config, archive, backups, None, directory)
-            with replay_wal(config, branch, None, directory) as replay:
+            with replay_wal(config, archive, branch, None, directory) as replay:
                 if not replay.is_complete:
                     if backups.failed_backups:  # It may follow the gap in the WAL.
                         raise RestoreError(
@@ -104,7 +104,7 @@ def restore_target(config: MemberConfig, archive: Archive, target_time: datetime
                                         target_time, directory)
         call_member("member.skip_used_timelines", directory / "pg_wal", archive.highest_timeline)
         try:
-            with replay_wal(config, branch, target_time, directory) as replay:
+            with replay_wal(config, archive, branch, target_time, directory) as replay:
                 if not replay.is_complete:
                     raise RestoreError(replay.description)
                 finish_restore(replay.cursor, export, unverified_keys)

@@ -90,6 +90,10 @@ class Archive:
                                        - set(branch.list_timelines()))
             self.last_segment = branch.last_segment
 
+    def list_repository_keys(self) -> list[int]:
+        """Omits those that were unreadable or empty."""
+        return [repository.key for repository, _ in self._listings]
+
     def list_system_ids(self) -> set[int]:
         return {backup.system_id for backup in self.list_backups(None)}
 

@@ -123,16 +123,17 @@ def has_passed_loss(directory: Path, branch: Branch) -> bool:
             and read_latest_history(directory / "pg_wal").get_start_lsn() >= branch.loss_lsn)
 
 
-def build_restore_command(directory: Path) -> str:
+def build_restore_command(archive: Archive, directory: Path) -> str:
     """PostgreSQL takes any exit code below 126 for the end of the WAL. So a failure gets one only
-    if it repeats without a write to the disk, and shows that the file is missing or damaged."""
+    if each repository by itself, without a write to the disk, has the file missing or damaged."""
     command = shlex.join(build_backup_command(*list_get_arguments(directory), "%f"))
+    keys = " ".join(map(str, archive.list_repository_keys()))
     exit_codes = "|".join(map(str, DAMAGED_WAL_EXIT_CODES))
-    return (f"{command} %p && exit; {command} /dev/null; "
-            f"case $? in {exit_codes}) exit 1;; *) exit 255;; esac")
+    return (f"{command} %p && exit; for key in {keys}; do {command} /dev/null --repo=$key; "
+            f"case $? in {exit_codes}) ;; *) exit 255;; esac; done; exit 1")
 
 
-def build_server_command(config: MemberConfig, branch: Branch,
+def build_server_command(config: MemberConfig, archive: Archive, branch: Branch,
                          target_time: datetime.datetime | None, directory: Path) -> list[str]:
     """The server archives nothing, and listens only on a socket beside `directory`."""
     parameters = {
@@ -144,7 +145,7 @@ def build_server_command(config: MemberConfig, branch: Branch,
         "archive_mode": "on", "archive_command": "",
         "logging_collector": "off", "log_destination": "stderr", "log_min_messages": "warning",
         "lc_messages": "C", "timezone": "UTC",
-        "restore_command": build_restore_command(directory),
+        "restore_command": build_restore_command(archive, directory),
         "recovery_target_timeline": branch.history.timeline}
     if target_time:  # PostgreSQL exits if the WAL ends before it.
         parameters |= {"recovery_target_time": target_time, "recovery_target_action": "promote"}
@@ -179,16 +180,16 @@ def open_ledger_cursor(config: MemberConfig, directory: Path, stack: contextlib.
 
 
 @contextlib.contextmanager
-def replay_wal(config: MemberConfig, branch: Branch, target_time: datetime.datetime | None,
-               directory: Path) -> Iterator[Replay]:
+def replay_wal(config: MemberConfig, archive: Archive, branch: Branch,
+               target_time: datetime.datetime | None, directory: Path) -> Iterator[Replay]:
     """Replays up to `target_time`, or without one to the end of `branch`, and then yields while
     the server runs. The replay is incomplete only where the WAL is missing or damaged."""
     if branch.ends_before_target:
         target_time = None
     with contextlib.ExitStack() as stack:
         server = stack.enter_context(subprocess.Popen(
-            build_server_command(config, branch, target_time, directory), stderr=subprocess.PIPE,
-            text=True, errors="replace"))
+            build_server_command(config, archive, branch, target_time, directory),
+            stderr=subprocess.PIPE, text=True, errors="replace"))
         assert server.stderr
         log_copier = threading.Thread(target=sys.stderr.writelines, args=[server.stderr])
         try:

@@ -38,10 +38,12 @@ def test_only_damage_to_the_archive_is_waived():
         [damaged_file] = repository.glob(f"archive/*/*/*/{damaged_segment}-*")
         damaged_file.write_bytes(damaged_file.read_bytes()[:-20])
 
-        for command in [
-                "exit 42",  # As for a full disk.
-                'kill -KILL "$(head -1 postmaster.pid)"; exit 1']:
-            with replace_pgbackrest(host, f"*{later_segment}*pg_wal*", command):
+        for pattern, command in [
+                ("*pg_wal*", "exit 42"),  # As for a full disk.
+                # As if one of two repositories fails for a moment.
+                ("*", 'case "$*" in *--repo=*) exit 103;; *) exit 1;; esac'),
+                ("*pg_wal*", 'kill -KILL "$(head -1 postmaster.pid)"; exit 1')]:
+            with replace_pgbackrest(host, f"*archive-get*{later_segment}{pattern}", command):
                 result = ledger.run_restore(*flags, check=False)
             assert result.returncode == 1, result.stderr
             assert "PostgreSQL failed during the replay" in result.stderr.splitlines()[-1]

@@ -9,12 +9,13 @@
 **Fix.** Only evidence of damage is waived:
 
 - A failed `archive-get` is repeated into `/dev/null`. It ends the WAL only if that reports a missing or corrupt file; otherwise it stops PostgreSQL.
+  It is repeated for each repository: a second tester, a model, showed that pgBackRest reports a missing file if one of two fails for 0.2 s.
 - A server that does not start fails the restore. If the newest base backup lacks its WAL, an older one is replayed, where everything after the target was dropped.
 - An incomplete replay is refused if a newer base backup failed for another reason than damage.
 - A dropped database must be absent from `pg_database`. The export skips only the SQLSTATEs of damage, where it skipped all but two classes.
 - A target without a ledger is refused with any flag. SIGHUP now stops the replay's server too.
 
-**Cost.** One more call of pgBackRest for each file that the archive lacks. WAL that always crashes PostgreSQL must be removed by hand.
+**Cost.** One more call of pgBackRest for each repository and each file that the archive lacks. WAL that always crashes PostgreSQL must be removed by hand.
 
 **Not changed.** The flag still waives another ledger at the end of the archive, and unarchived WAL in `data.before-restore`. Both are named in the error, and stay on disk.
 
