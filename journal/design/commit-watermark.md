@@ -18,6 +18,9 @@ A new connection to the same run of the server compares the current LSN, which c
 
 An accepted loss, a restore and a new database legitimately go back. Each has an ID that the ledger keeps, and an ID that the gateway has not seen clears its memory.
 
+A tester, a model, showed that a switchover ended the first version's refusal, since the next run begins past the lost commit. A detected loss now lasts until such an ID appears,
+unless the server is on an earlier timeline and so may only be deposed. The same tester found that the reason was not logged after an earlier error of the same outage.
+
 ## Limits
 
 - The memory ends with the gateway. That is also how an operator accepts the loss.
@@ -27,4 +30,11 @@ An accepted loss, a restore and a new database legitimately go back. Each has an
 
 ## Cost
 
-COST
+Medians over HTTP, with three members on one busy machine, alternating. The differences are within the noise. They include the check of the standby list after each commit.
+
+| | 0.8.0, ms | Now, ms |
+|---|---|---|
+| `GET /v1/usage`, 1,000 calls | 2.50, 3.24, 2.77 | 2.58, 2.54, 3.08 |
+| A completion of one token, 300 calls | 3.70, 5.01, 3.71 | 3.97, 4.42, 4.51 |
+
+Throughput at scale was not measured.

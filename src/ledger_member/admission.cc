@@ -8,6 +8,7 @@
 #include "ledger_member/epoch.h"
 #include "ledger_member/io/files.h"
 #include "ledger_member/io/observer.h"
+#include "ledger_member/io/server_processes.h"
 #include "ledger_member/io/tasks.h"
 
 namespace moeserve::ledger_member {
@@ -36,7 +37,14 @@ std::string FormatStandbyNames(const NameSet& names) {
 absl::Status SetStandbyNames(SqlSession& session, const std::string& value) {
   RETURN_IF_ERROR(session.Execute(
       "ALTER SYSTEM SET synchronous_standby_names = " + QuoteLiteral(value)));
-  return session.Execute("SELECT pg_reload_conf()");
+  // PostgreSQL ignores a whole reload if one file is missing or malformed.
+  ASSIGN_OR_RETURN(const std::vector<Row> rows,
+                   session.FetchRows(
+                       "SELECT pg_reload_conf() FROM pg_file_settings "
+                       "WHERE name = 'synchronous_standby_names' AND applied"));
+  if (!rows.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "PostgreSQL cannot reload its configuration files");
 }
 
 }  // namespace
@@ -126,8 +134,13 @@ absl::Status StandbyAdmitter::AdmitMember(const std::string& name) {
     return absl::OkStatus();
   }
   primary.admitted_names.insert(name);
-  RETURN_IF_ERROR(
-      SetStandbyNames(session, FormatStandbyNames(primary.admitted_names)));
+  const absl::Status status =
+      SetStandbyNames(session, FormatStandbyNames(primary.admitted_names));
+  if (absl::IsFailedPrecondition(status)) {
+    StopServer(config_);  // Patroni writes postgresql.conf before each start.
+    spdlog::warn("stopping the primary: {}", std::string(status.message()));
+  }
+  RETURN_IF_ERROR(status);
   spdlog::info("admitted {} as a synchronous standby", name);
   return RequestAcknowledgement(session);
 }

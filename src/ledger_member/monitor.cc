@@ -71,11 +71,12 @@ class Monitor {
 
   // Fails if this member must exit, so that the others do not count it as
   // empty.
-  absl::Status CheckEmptyState() const {
+  absl::Status CheckDataAccess() const {
     const State state =
         observer_.GetObservations().Get(config_.name).report.state;
-    return state == State::kEmpty ? CheckDataIsReadable(config_)
-                                  : absl::OkStatus();
+    return state == State::kEmpty || state == State::kStarting
+               ? CheckDataIsReadable(config_)
+               : absl::OkStatus();
   }
 
  private:
@@ -300,7 +301,7 @@ absl::Status RunMonitor(const MemberConfig& config, pid_t patroni_pid) {
   static auto* const monitor = new Monitor(config, patroni_pid);
   RETURN_IF_ERROR(monitor->Start());
   while (getppid() == patroni_pid) {
-    RETURN_IF_ERROR(monitor->CheckEmptyState());
+    RETURN_IF_ERROR(monitor->CheckDataAccess());
     SleepFor(kMonitorPollInterval);
   }
   return absl::OkStatus();

@@ -4,12 +4,13 @@ import contextlib
 
 import pytest
 
-from harness.backups import LEDGER_UNIT, run_backed_up_ledger
+from harness.backups import DATA_DIRECTORY, LEDGER_UNIT, run_backed_up_ledger
 from harness.client import Client
 from harness.disk_faults import crash_server, fail_promotions, fill_disk
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.namespaces import can_create_hosts
-from harness.program import wait_until
-from harness.replicated_ledger import Load, fetch_ledger_status
+from harness.program import TIMEOUT_SECONDS, wait_until
+from harness.replicated_ledger import LEASE_SECONDS, Load, fetch_ledger_status
 
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
 
@@ -24,10 +25,10 @@ def run_loaded_ledger():
         load.check_ledger(ledger.client)
 
 
-def wait_for_successor(ledger, primary):
+def wait_for_successor(ledger, primary, timeout=TIMEOUT_SECONDS):
     standby = next(host for host in ledger.hosts if host is not primary)
     wait_until(lambda: fetch_ledger_status(f"http://{standby.address}:2377")["primary"]
-               not in ("", primary.name), "a successor")
+               not in ("", primary.name), "a successor", timeout=timeout)
 
 
 def test_a_primary_with_a_full_disk_is_replaced():
@@ -55,3 +56,14 @@ def test_a_crashed_primary_that_cannot_be_promoted_yields():
             wait_for_successor(ledger, primary)
             load.wait_for_progress()
         assert "election: reset" not in primary.get_log_file(LEDGER_UNIT).read_text()[log_offset:]
+
+
+@mark_known_issue("a standby needs a free block to follow another, or to send its WAL")
+def test_a_standby_with_a_full_disk_does_not_block_a_failover():
+    with run_backed_up_ledger() as ledger:
+        primary, standby = ledger.wait_for_primary(), ledger.find_standby()
+        # Patroni rewrites this file in place, and so could reuse its block.
+        standby.run("truncate", "--size=0", f"{DATA_DIRECTORY}/postgresql.conf")
+
+        with fill_disk(standby), primary.cut_link(), check_known_issue():
+            wait_for_successor(ledger, primary, timeout=LEASE_SECONDS + 10)

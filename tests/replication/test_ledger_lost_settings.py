@@ -2,6 +2,8 @@
 
 import contextlib
 
+import pytest
+
 from harness.program import wait_until
 from harness.replicated_ledger import Load, check_ledger, complete_requests, wait_for_replication
 
@@ -46,11 +48,14 @@ def test_no_lost_file_turns_synchronous_commit_off(start_cluster):
     check_ledger(cluster.make_client(), streams + load.streams)
 
 
-def test_a_primary_stops_if_its_fence_cannot_write(start_cluster):
+@pytest.mark.parametrize("can_write", [False, True], ids=["no write", "no reload"])
+def test_a_primary_stops_if_its_fence_has_no_effect(start_cluster, can_write):
     cluster = start_cluster(ledger_replicas=3)
     primary, *standbys = wait_for_replication(cluster)
-    # ALTER SYSTEM then fails, as on a full disk.
-    (primary.data_directory / "postgresql.auto.conf.tmp").mkdir()
+    if can_write:
+        (primary.data_directory / "postgresql.conf").unlink()
+    else:  # ALTER SYSTEM then fails, as on a full disk.
+        (primary.data_directory / "postgresql.auto.conf.tmp").mkdir()
 
     with isolate_primary(primary, standbys):
         wait_until(lambda: "it cannot revoke its admissions" in primary.read_log(),

@@ -9,6 +9,8 @@ Patroni reports such a member as `uninitialized`, but clones only into a directo
 Patroni gives the same role to a member that cannot read its directory, which may hold commits. The election rule then took it for the one lost disk, and trusted all other disks;
 `RejectsCountingUnreadableDiskAsEmpty` shows a loss from that in the model. Such a member now exits with the reason, and does not start again until it can read.
 
+My first version checked only while the member was `empty`. A server that keeps running is `starting` instead, which failed the test in 2 of 5 runs.
+
 ## Tests and cost
 
 `test_ledger_damaged_files.py`, `EmptyMemberIsClonedOnlyIfItHasFiles` and the fault `unreadable_disk`. An unreadable member counts as away, so an election after another member's restart waits for it.

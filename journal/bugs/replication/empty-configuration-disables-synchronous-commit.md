@@ -25,8 +25,11 @@ server may have the same name.
 | Room for `ALTER SYSTEM` | The fence retried, and the primary kept counting its standbys | The fence stops the server |
 | `postgresql.conf` of a standby | Its hook's reload gave the empty list, before the promotion | The hook writes the list |
 | `ssl`, `archive_command`, `log_error_verbosity` | A reload turned TLS and archiving off, and let errors quote prompts | They are on the command line |
+| A configuration file that is missing or malformed (found by a second tester, a model) | PostgreSQL ignored each reload, so neither an admission nor a revocation had an effect | Each change checks `pg_file_settings`. A candidate yields, and a primary stops |
 | The time of an accepted loss | Only the candidate had it, so a failover before the next maintenance dropped it | Each member that keeps its data gets it |
 | `pg_hba.conf`, `patroni.yml`, `standby.signal`, the wrappers, an epoch's file | By reading: access is refused, the file is written again before each start, or the data counts as superseded | Unchanged |
+
+An emptied file stays empty until Patroni next writes it, so WAL sizes and timeouts have PostgreSQL's defaults after a reload.
 
 ## Tests and cost
 

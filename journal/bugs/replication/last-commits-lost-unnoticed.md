@@ -9,4 +9,4 @@ Each gateway remembers its latest commit, and treats a primary that lacks it as 
 ## Tests and cost
 
 `test_two_old_disks_are_noticed_before_the_position_reaches_etcd` and `commit_watermark_test.cc`. The first used to expect that the members refuse the election, which they have no evidence for. It now
-expects 503 from the gateway, and the reason in its log. Each new connection to a replicated ledger runs one more query.
+expects 503 from the gateway, and the reason in its log. Each new connection to a replicated ledger runs two more queries.

@@ -14,17 +14,28 @@ absl::StatusOr<CommitWatermark::Commit> CommitWatermark::CheckPrimary(
   const std::lock_guard lock(mutex_);
   fork_ids_.insert(primary.fork_ids.begin(), primary.fork_ids.end());
   const int fork_count = static_cast<int>(fork_ids_.size());
-  if (fork_count != latest_commit_.fork_count) latest_commit_ = {fork_count};
+  if (fork_count != latest_commit_.fork_count) {
+    latest_commit_ = {fork_count};
+    loss_ = absl::OkStatus();
+  }
+  if (!loss_.ok()) return loss_;
   const int64_t lsn = primary.run_id == expected.run_id ? primary.current_lsn
                                                         : primary.start_lsn;
   if (expected.fork_count == fork_count && lsn <= expected.lsn) {
-    return absl::UnavailableError(fmt::format(
+    absl::Status error = absl::UnavailableError(fmt::format(
         "the ledger has lost commits that it confirmed to this gateway: it "
         "continues from WAL position {}, and had confirmed {}; restore a "
         "backup, or restart the gateway to accept the loss",
         lsn, expected.lsn));
+    // Any other may be a deposed primary, whose successor has the commit.
+    if (primary.run_id != expected.run_id &&
+        primary.timeline >= expected.timeline)
+      loss_ = error;
+    return error;
   }
-  return Commit{fork_count, primary.run_id};
+  return Commit{.fork_count = fork_count,
+                .run_id = primary.run_id,
+                .timeline = primary.timeline};
 }
 
 void CommitWatermark::RecordCommit(const Commit& commit) {

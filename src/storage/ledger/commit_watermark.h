@@ -20,6 +20,7 @@ struct PrimaryPosition {
   // the commits of other runs, because it may have replaced them.
   int64_t start_lsn = 0;
   int64_t current_lsn = 0;
+  int64_t timeline = 0;
 };
 
 // Remembers the latest commit that a process has seen confirmed, and so detects
@@ -30,6 +31,7 @@ class CommitWatermark {
     int fork_count = 0;
     std::string run_id;
     int64_t lsn = 0;  // Precedes the commit record.
+    int64_t timeline = 0;
   };
 
   Commit GetLatestCommit() const;
@@ -46,6 +48,8 @@ class CommitWatermark {
   mutable std::mutex mutex_;
   std::set<std::string> fork_ids_;
   Commit latest_commit_;
+  // Lasts until the next fork, since later runs begin past the lost commit.
+  absl::Status loss_;
 };
 
 }  // namespace moeserve

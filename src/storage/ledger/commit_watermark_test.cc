@@ -10,7 +10,7 @@ class CommitWatermarkTest : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_OK_AND_ASSIGN(first_commit_,
-                         CheckPrimary({{"ledger"}, "a", 10, 20}));
+                         CheckPrimary({{"ledger"}, "a", 10, 20, 2}));
     first_commit_.lsn = 50;
     watermark_.RecordCommit(first_commit_);
   }
@@ -29,8 +29,19 @@ class CommitWatermarkTest : public testing::Test {
 };
 
 TEST_F(CommitWatermarkTest, SuccessorMustHaveStartedAfterTheCommit) {
-  EXPECT_THAT(CheckPrimary({{"ledger"}, "b", 50, 900}), IsLoss());
-  EXPECT_OK(CheckPrimary({{"ledger"}, "b", 58, 58}));
+  EXPECT_OK(CheckPrimary({{"ledger"}, "b", 58, 58, 3}));
+  EXPECT_THAT(CheckPrimary({{"ledger"}, "c", 50, 900, 3}), IsLoss());
+}
+
+TEST_F(CommitWatermarkTest, LossOutlastsTheNextPromotionUntilARestore) {
+  EXPECT_THAT(CheckPrimary({{"ledger"}, "b", 40, 900, 3}), IsLoss());
+  EXPECT_THAT(CheckPrimary({{"ledger"}, "c", 900, 990, 4}), IsLoss());
+  EXPECT_OK(CheckPrimary({{"ledger", "restore"}, "c", 900, 990, 4}));
+}
+
+TEST_F(CommitWatermarkTest, DeposedPrimaryDoesNotExcludeItsSuccessor) {
+  EXPECT_THAT(CheckPrimary({{"ledger"}, "deposed", 5, 12, 1}), IsLoss());
+  EXPECT_OK(CheckPrimary({{"ledger"}, "a", 10, 58, 2}));
 }
 
 TEST_F(CommitWatermarkTest, ResumedSnapshotOfTheSameRunIsRefused) {

@@ -1,6 +1,7 @@
 #include "storage/ledger/ledger_connector.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "absl/strings/str_split.h"
 #include "base/status_macros.h"
@@ -75,18 +76,28 @@ absl::Status LedgerConnector::RequireConfirmedCommits(
   const CommitWatermark::Commit expected = watermark_.GetLatestCommit();
   ASSIGN_OR_RETURN(const postgres::Result result,
                    connection.Execute(kPrimaryPositionQuery));
+  ASSIGN_OR_RETURN(const int64_t timeline, connection.ReadTimeline());
   postgres::RowReader row = result.GetRow(0);
   const PrimaryPosition primary{
       .fork_ids = absl::StrSplit(row.ReadString(), ' '),
       .run_id = row.ReadString(),
       .start_lsn = row.ReadInteger(),
-      .current_lsn = row.ReadInteger()};
-  ASSIGN_OR_RETURN(CommitWatermark::Commit commit,
-                   watermark_.CheckPrimary(primary, expected));
-  connection.set_commit_observer([this, commit](int64_t lsn) mutable {
-    commit.lsn = lsn;
-    watermark_.RecordCommit(commit);
-  });
+      .current_lsn = row.ReadInteger(),
+      .timeline = timeline};
+  const auto checked = watermark_.CheckPrimary(primary, expected);
+  if (!checked.ok()) {
+    // A worker logs only the first error of an outage.
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(logged_loss_, checked.status()) != checked.status()) {
+      spdlog::error("{}", std::string(checked.status().message()));
+    }
+    return checked.status();
+  }
+  connection.set_commit_observer(
+      [this, commit = *checked](int64_t lsn) mutable {
+        commit.lsn = lsn;
+        watermark_.RecordCommit(commit);
+      });
   return absl::OkStatus();
 }
 

@@ -43,6 +43,7 @@ class LedgerConnector {
   const std::shared_ptr<postgres::PrimaryWatcher> watcher_;
   mutable std::mutex mutex_;
   std::vector<int64_t> pinned_ids_;
+  absl::Status logged_loss_;
   CommitWatermark watermark_;
 };
 
