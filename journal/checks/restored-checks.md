@@ -11,3 +11,8 @@ A review by a model compared every test of 0.7.0 and 0.8.0. These checks have th
 | The playbook's upgrade fails no request | `ledger-timeout = 60` | Passes with the default |
 | `state` is `cap_reached` once a request is refused | A wait of 15 s | `test_state_is_cap_reached_as_soon_as_a_request_is_refused` is an expected failure |
 | Idle CPU time and the release after 60 s | Only with `--no-early-release` | `test_default_cluster_is_idle_and_releases_all_memory` passes |
+
+## Checks that a fix had emptied
+
+Once the ledger decided `cached_tokens`, eight cases that used the bill as proof of a cache hit passed without a prefix cache (the tester of that fix, a model). They now also require the
+orchestrators' count of hits. Two cases of `test_next_turn.py` require hits for half of their turns, not all: a turn now waits 0.2 s for the pages, not 2 s. Their bills must still be exact.

@@ -65,11 +65,12 @@ def test_bill_has_every_layer_of_each_scored_position(cluster, client, length, m
         2 * max_tokens, 2 * call_count]
 
 
-def test_scored_prompt_enters_the_prefix_cache(client):
+def test_scored_prompt_enters_the_prefix_cache(cluster, client):
     prompt = make_prompt(100)[::-1]
     client.open_stream({"prompt": prompt, "max_tokens": 0, "prompt_logprobs": 0}).read_to_end()
 
-    usage = client.complete(BODY | {"prompt": prompt + [7]}).parse_json()["usage"]
+    with cluster.expect_cache_hits(99):
+        usage = client.complete(BODY | {"prompt": prompt + [7]}).parse_json()["usage"]
 
     assert usage["prompt_tokens_details"]["cached_tokens"] == 99
 

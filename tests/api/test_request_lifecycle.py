@@ -71,7 +71,8 @@ def test_usage_sums_requests_within_the_period(client):
 
 def test_cached_prefix_lowers_the_bill_and_changes_no_token(cluster, client):
     body = BODY | {"prompt": list(range(300, 800))}
-    streams = [client.open_stream(body).read_to_end() for _ in range(2)]
+    with cluster.expect_cache_hits(448):  # Its whole pages.
+        streams = [client.open_stream(body).read_to_end() for _ in range(2)]
     streams.append(cluster.create_tenant().open_stream(body).read_to_end())
 
     (reference,) = cluster.run_reference([body])

@@ -116,6 +116,14 @@ class Cluster:
     def sum_counter(self, field, name):
         return sum(report[name] for report in self.fetch_reports(field).values())
 
+    @contextlib.contextmanager
+    def expect_cache_hits(self, token_count):
+        """Requires that many from the prefix cache. A bill does not show a replayed history."""
+        expected = self.sum_counter("orchestrator", "cached_tokens_total") + token_count
+        yield
+        wait_until(lambda: self.sum_counter("orchestrator", "cached_tokens_total") >= expected,
+                   f"{token_count} tokens from the prefix cache")
+
     def fetch_metrics(self, process):
         return fetch_metrics(process["metrics_url"], self.read_description()["metrics_password"])
 

@@ -36,24 +36,27 @@ def slow_commit_cluster(start_cluster):
 def test_turn_after_a_whole_response_is_cached_on_any_gateway(slow_commit_cluster):
     clients = [slow_commit_cluster.make_client(gateway=index) for index in range(2)]
 
-    for index in range(8):
-        prompt = [400 + index] * 200
-        [choice] = clients[0].complete(BODY | {"prompt": prompt}).parse_json()["choices"]
+    # A turn waits only 0.2 s for the pages, which a busy disk can exceed.
+    with slow_commit_cluster.expect_cache_hits(4 * 203):
+        for index in range(8):
+            prompt = [400 + index] * 200
+            [choice] = clients[0].complete(BODY | {"prompt": prompt}).parse_json()["choices"]
 
-        next_prompt = prompt + choice["token_ids"] + MESSAGE
-        assert count_cached_tokens(clients[index % 2], next_prompt) == 203
+            next_prompt = prompt + choice["token_ids"] + MESSAGE
+            assert count_cached_tokens(clients[index % 2], next_prompt) == 203
 
 
 def test_prompt_is_cached_from_the_first_streamed_token(slow_commit_cluster):
     clients = [slow_commit_cluster.make_client(gateway=index) for index in range(2)]
 
-    for index in range(4):
-        prompt = [400 + index] * 128
-        stream = clients[0].open_stream(BODY | {"prompt": prompt, "max_tokens": 3000})
-        stream.read_tokens(1)
+    with slow_commit_cluster.expect_cache_hits(2 * 128):
+        for index in range(4):
+            prompt = [400 + index] * 128
+            stream = clients[0].open_stream(BODY | {"prompt": prompt, "max_tokens": 3000})
+            stream.read_tokens(1)
 
-        assert count_cached_tokens(clients[index % 2], prompt + MESSAGE) == 128
-        stream.close()
+            assert count_cached_tokens(clients[index % 2], prompt + MESSAGE) == 128
+            stream.close()
 
 
 def test_prompt_is_cached_if_the_client_closes_at_the_first_token(start_cluster):
@@ -68,4 +71,5 @@ def test_prompt_is_cached_if_the_client_closes_at_the_first_token(start_cluster)
         return usage["expert_calls"] > 0 and count_cached_tokens(client, prompt + MESSAGE) == 128
 
     # A stopped session waits only 0.6 s for its commit, which a busy disk can exceed.
-    assert sum(is_cached_after_close([400 + index] * 128) for index in range(8)) >= 6
+    with cluster.expect_cache_hits(6 * 128):
+        assert sum(is_cached_after_close([400 + index] * 128) for index in range(8)) >= 6
