@@ -77,8 +77,11 @@ def test_a_deposed_primary_is_fenced_while_its_patroni_is_frozen():
         primary = ledger.wait_for_primary()
         patroni = psutil.Process(primary.get_unit_process(LEDGER_UNIT).pid).children()[0]
 
-        # nsenter stops itself with its child, so it must be continued too.
-        with freeze_processes([patroni.pid, patroni.ppid()]):
+        with contextlib.ExitStack() as stack:
+            # nsenter stops itself with its child, so it must be continued too. If it were stopped
+            # first, it could stop itself again after that.
+            stack.callback(patroni.parent().resume)
+            stack.enter_context(freeze_processes([patroni.pid]))
             with cut_off_primary(ledger, primary):
                 assert ledger.run_sql(primary, "SHOW synchronous_standby_names") == (
                     f'ANY 1 ("{primary.name}")')
