@@ -38,6 +38,10 @@ TEST(TextSplitterTest, MatchesALongRepetitionOfAGroup) {
               (std::vector<std::string>{word, " "}));
 }
 
+TEST(TextSplitterTest, OnigurumaReplacesNoFunctionOfGlibc) {
+  EXPECT_THAT("a  b", ::testing::ContainsRegex("a +b"));  // Calls regcomp().
+}
+
 TEST(TextSplitterTest, NamesAnInvalidPattern) {
   EXPECT_THAT(TextSplitter::Compile("(a"),
               HasError(absl::StatusCode::kInvalidArgument, "the pattern (a"));
