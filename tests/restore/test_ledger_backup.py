@@ -96,8 +96,11 @@ def test_restore_keeps_revocations_suspensions_and_newer_keys(start_cluster, dum
     assert report == [{"tenant": name, "suspended": name == "tenant-1", "valid_keys": 1}
                       for name in ["tenant-0", "tenant-1", "newer"]]
     admin = cluster.make_admin_client()
-    tenants = wait_until(lambda: try_get_json(admin, "/admin/tenants"), "the restored tenants")
-    assert tenants["data"][0]["weight"] == 5
+    # A gateway that has read a later change has also read the restored tenants.
+    ledger.run_command("tenant", "update", "newer", "--weight=2")
+    wait_until(lambda: (try_get_json(admin, "/admin/tenants/newer") or {}).get("weight") == 2,
+               "the restored tenants")
+    assert admin.get_json("/admin/tenants/tenant-0")["weight"] == 5
     assert revoked_client.complete(BODY).status == 401
     assert cluster.make_client(tenant=1).complete(BODY).status == 403
     wait_until(lambda: ledger.count_requests() == 2, "the bills from before the restore")

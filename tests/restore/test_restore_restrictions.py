@@ -132,7 +132,13 @@ def test_every_table_has_a_union_rule(ledger, dump_file):
         cursor.execute("SELECT table_name FROM union_rules "
                        "WHERE rule IN ('key', 'request', 'backup', 'ledger', 'custom')")
         table_names = set(cursor.fetchall())
+        cursor.execute("SELECT table_name FROM union_rules WHERE rule = 'backup'")
+        backup_table_names = {name for name, in cursor.fetchall()}
 
+    assert backup_table_names == {
+        "allowances", "availability", "compatible_migrations", "controller_reports", "leadership",
+        "migrations", "payload_changes", "payload_totals", "prefix_expiry", "tenant_maintenance",
+        "tenant_version"}
     assert table_names == set(run_query(ledger, """
         SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace
           AND relkind IN ('r', 'p') AND NOT relispartition"""))
