@@ -193,12 +193,9 @@ absl::StatusOr<int> GrammarBuilder::AddMembers(const MemberList& members) {
     node.add_children(key);
     add_value(value);
     if (members.min_count <= declared_count) continue;
-    // The STRING nodes may overlap with each other and with the declared keys.
-    const int64_t name_count = declared.size();
+    // The STRING nodes may overlap with each other.
     undeclared_count = std::max(
-        undeclared_count,
-        CountStrings(message_.nodes(key), members.min_count + name_count) -
-            name_count);
+        undeclared_count, CountStrings(message_.nodes(key), members.min_count));
   }
   if (declared_count + undeclared_count < members.min_count) {
     return absl::InvalidArgumentError(

@@ -4,6 +4,7 @@
 #include <bit>
 #include <functional>
 #include <map>
+#include <set>
 #include <utility>
 
 namespace moeserve {
@@ -455,17 +456,19 @@ void GrammarMatcher::AddTokensInString(TokenMask& mask) {
   }
   for (const auto& [position, max_length] : max_lengths)
     AddPlainTokens(position.first, position.second, max_length, mask);
-  for (const Branch& branch : current_.branches) {
-    if (const auto* member = std::get_if<MemberState>(&branch.state))
-      RemoveTokensOfUsedKeys(*member, mask);
-  }
+  RemoveTokensOfUsedKeys(mask);
   AddTokensByByte(index_.other_tokens_by_byte(), current_, mask);
 }
 
 // A plain token that follows a used key may leave no way to a new one.
-void GrammarMatcher::RemoveTokensOfUsedKeys(const MemberState& member,
-                                            TokenMask& mask) {
-  const std::vector<std::string_view> suffixes = member.ListBlockingSuffixes();
+void GrammarMatcher::RemoveTokensOfUsedKeys(TokenMask& mask) {
+  std::set<std::string_view> suffixes;
+  for (const Branch& branch : current_.branches) {
+    const auto* member = std::get_if<MemberState>(&branch.state);
+    if (member == nullptr) continue;
+    for (const std::string_view suffix : member->ListBlockingSuffixes())
+      suffixes.insert(suffix);
+  }
   if (suffixes.empty()) return;
   TokenMask candidates(mask.size());
   for (const std::string_view suffix : suffixes)

@@ -109,7 +109,7 @@ class GrammarMatcher {
   void AddTokensByByte(const TokenTrie& trie, const BranchSet& from,
                        TokenMask& mask);
   void AddTokensInString(TokenMask& mask);
-  void RemoveTokensOfUsedKeys(const MemberState& member, TokenMask& mask);
+  void RemoveTokensOfUsedKeys(TokenMask& mask);
   void AddPlainTokens(const wire::CharacterAutomaton* automaton, int state,
                       int64_t max_length, TokenMask& mask);
 

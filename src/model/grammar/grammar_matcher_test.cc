@@ -215,6 +215,18 @@ TEST(GrammarMatcherTest, SecondDrawDoesNotPostponeTheDecision) {
   EXPECT_EQ(list_bytes(R"({"a":85)", '}'), "Ee");
 }
 
+TEST(GrammarMatcherTest, SearchesALongUsedKeyWithoutRecursion) {
+  const TokenIndex index(MakeTestVocabulary(0));
+  ASSERT_OK_AND_ASSIGN(
+      const auto grammar,
+      CompileTestSchema(R"({"propertyNames": {"pattern": "^a*b$"}})"));
+  const std::string text = "{\"" + std::string(200'000, 'a') + "b\":1,\"";
+  GrammarMatcher matcher(grammar, index);
+
+  EXPECT_THAT(ListAllowedTokens(matcher, {text.begin(), text.end()}, index),
+              testing::ElementsAre('\\', 'a', 'b'));
+}
+
 TEST(GrammarMatcherTest, BoundsItsMemory) {
   const TokenIndex index(MakeTestVocabulary(0));
   ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema("{}"));

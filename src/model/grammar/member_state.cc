@@ -32,43 +32,70 @@ namespace {
 
 constexpr CharacterRange kAllCharacters[] = {{0, kLastCharacter}};
 
-// Searches the values of a STRING for one that is not excluded. It follows only
-// prefixes of the excluded ones.
+// Searches the values of a STRING for one that is not excluded. It visits each
+// prefix of the excluded ones at most once, and does not recurse, since a key
+// may be longer than the stack allows.
 class CompletionSearch {
  public:
+  // `suffixes` are the excluded completions.
   CompletionSearch(const wire::GrammarNode& node,
-                   const wire::CharacterAutomaton* automaton)
-      : node_(node), automaton_(automaton) {}
-
-  // Returns true if a string of `length` characters in the automaton's `state`
-  // has a completion that is not among `suffixes`.
-  bool HasCompletion(int state, int length,
-                     const std::vector<std::string_view>& suffixes) const {
-    return suffixes.empty() ||
-           (length >= node_.minimum() &&
-            (automaton_ == nullptr || automaton_->distances(state) == 0) &&
-            std::ranges::count(suffixes, "") == 0) ||
-           HasLongerCompletion(state, length, suffixes, kAllCharacters);
+                   const wire::CharacterAutomaton* automaton,
+                   std::vector<std::string_view> suffixes)
+      : node_(node), automaton_(automaton), suffixes_(std::move(suffixes)) {
+    std::ranges::sort(suffixes_);
   }
 
-  // The same for completions whose first character is in `ranges`.
-  bool HasLongerCompletion(int state, int length,
-                           const std::vector<std::string_view>& suffixes,
-                           std::span<const CharacterRange> ranges) const {
-    if (length >= node_.maximum()) return false;
+  bool HasCompletion(const StringState& string) {
+    if (suffixes_.empty()) return true;
+    const Prefix root{string.automaton_state(), string.length(), 0, suffixes_};
+    if (string.is_between_characters()) {
+      pending_.push_back(root);
+    } else if (ExpandPrefix(root, string.decoder().GetCandidates(true))) {
+      return true;
+    }
+    while (!pending_.empty()) {
+      const Prefix prefix = pending_.back();
+      pending_.pop_back();
+      if (IsNewValue(prefix) || ExpandPrefix(prefix, kAllCharacters))
+        return true;
+    }
+    return false;
+  }
+
+ private:
+  struct Prefix {
+    int state;    // Of the automaton.
+    int length;   // In characters, from the start of the string.
+    size_t size;  // The bytes that `suffixes` have in common.
+    std::span<const std::string_view> suffixes;  // Sorted, and not empty.
+  };
+
+  bool IsNewValue(const Prefix& prefix) const {
+    return prefix.length >= node_.minimum() &&
+           (automaton_ == nullptr ||
+            automaton_->distances(prefix.state) == 0) &&
+           prefix.suffixes.front().size() > prefix.size;
+  }
+
+  // Returns true if a character of `ranges` may follow `prefix` and continues
+  // no excluded value. Otherwise adds the longer prefixes to `pending_`.
+  bool ExpandPrefix(const Prefix& prefix,
+                    std::span<const CharacterRange> ranges) {
+    if (prefix.length >= node_.maximum()) return false;
     for (const auto [first, last] : ranges) {
       if (automaton_ == nullptr) {
-        if (HasCompletionAfter({first, last}, 0, length, suffixes)) return true;
+        if (ExpandTransition(prefix, {first, last}, 0)) return true;
         continue;
       }
-      for (int index = automaton_->offsets(state);
-           index < automaton_->offsets(state + 1); ++index) {
+      for (int index = automaton_->offsets(prefix.state);
+           index < automaton_->offsets(prefix.state + 1); ++index) {
         const int target = automaton_->targets(index);
-        if (automaton_->distances(target) < node_.maximum() - length &&
-            HasCompletionAfter(
+        if (automaton_->distances(target) < node_.maximum() - prefix.length &&
+            ExpandTransition(
+                prefix,
                 {std::max(first, automaton_->first_characters(index)),
                  std::min(last, automaton_->last_characters(index))},
-                target, length, suffixes)) {
+                target)) {
           return true;
         }
       }
@@ -76,24 +103,31 @@ class CompletionSearch {
     return false;
   }
 
- private:
-  bool HasCompletionAfter(CharacterRange range, int target, int length,
-                          const std::vector<std::string_view>& suffixes) const {
+  bool ExpandTransition(const Prefix& prefix, CharacterRange range,
+                        int target) {
     for (int character = range.first; character <= range.last; ++character) {
-      std::string prefix;
-      AppendCharacter(character, prefix);
-      std::vector<std::string_view> next_suffixes;
-      for (const std::string_view suffix : suffixes) {
-        if (suffix.starts_with(prefix))
-          next_suffixes.push_back(suffix.substr(prefix.size()));
-      }
-      if (HasCompletion(target, length + 1, next_suffixes)) return true;
+      std::string bytes;
+      AppendCharacter(character, bytes);
+      const auto get_next_bytes = [&](std::string_view suffix) {
+        return suffix.substr(prefix.size, bytes.size());
+      };
+      const auto begin = std::ranges::lower_bound(
+          prefix.suffixes, std::string_view(bytes), {}, get_next_bytes);
+      const auto end = std::ranges::upper_bound(
+          prefix.suffixes, std::string_view(bytes), {}, get_next_bytes);
+      if (begin == end) return true;
+      pending_.push_back({target,
+                          prefix.length + 1,
+                          prefix.size + bytes.size(),
+                          {begin, end}});
     }
     return false;
   }
 
   const wire::GrammarNode& node_;
   const wire::CharacterAutomaton* automaton_;
+  std::vector<std::string_view> suffixes_;
+  std::vector<Prefix> pending_;
 };
 
 }  // namespace
@@ -191,7 +225,8 @@ MemberState::Result MemberState::ConsumeUndeclaredByte(int byte) {
       string_.ConsumeByte(key, FindAutomaton(*grammar_, key), byte);
   if (result == StringState::Result::kRejected) return Result::kRejected;
   if (result == StringState::Result::kClosed) {
-    return std::ranges::count(ListExcludedSuffixes(), "") == 0
+    return !std::ranges::binary_search(node_->literals(), text_) &&
+                   std::ranges::count(ListExcludedSuffixes(), "") == 0
                ? EndKey(child_index_)
                : Result::kRejected;
   }
@@ -250,13 +285,10 @@ const wire::GrammarNode& MemberState::GetKeyNode() const {
   return grammar_->nodes(node_->children(child_index_ - 1));
 }
 
+// A declared key is never the only completion: see AddUndeclaredString() in
+// schema_compiler.cc.
 std::vector<std::string_view> MemberState::ListExcludedSuffixes() const {
   std::vector<std::string_view> suffixes;
-  const auto& names = node_->literals();
-  for (auto name = std::ranges::lower_bound(names, text_);
-       name != names.end() && name->starts_with(text_); ++name) {
-    suffixes.push_back(std::string_view(*name).substr(text_.size()));
-  }
   for (const auto* key = keys_->last_undeclared_key.get(); key != nullptr;
        key = key->previous.get()) {
     if (key->text.starts_with(text_))
@@ -269,14 +301,9 @@ bool MemberState::CanCompleteUndeclaredKey() const {
   const wire::GrammarNode& key = GetKeyNode();
   // No object has a key for each character that could follow.
   if (!key.has_automaton() && string_.length() + 1 < key.maximum()) return true;
-  const CompletionSearch search(key, FindAutomaton(*grammar_, key));
-  const int state = string_.automaton_state();
-  return string_.is_between_characters()
-             ? search.HasCompletion(state, string_.length(),
-                                    ListExcludedSuffixes())
-             : search.HasLongerCompletion(
-                   state, string_.length(), ListExcludedSuffixes(),
-                   string_.decoder().GetCandidates(true));
+  return CompletionSearch(key, FindAutomaton(*grammar_, key),
+                          ListExcludedSuffixes())
+      .HasCompletion(string_);
 }
 
 }  // namespace moeserve

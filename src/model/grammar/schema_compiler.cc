@@ -42,6 +42,19 @@ const char* GetPatternKeyword(const SchemaKeywords& keywords) {
   return keywords.Find("pattern") != nullptr ? "pattern" : "format";
 }
 
+// Returns a pattern, without anchors, that matches only `text`.
+std::string EscapePatternText(std::string_view text) {
+  std::string pattern;
+  for (const char byte : text) {
+    if (std::string_view(R"(\^$.|?*+()[]{})").find(byte) !=
+        std::string_view::npos) {
+      pattern.push_back('\\');
+    }
+    pattern.push_back(byte);
+  }
+  return pattern;
+}
+
 class SchemaCompiler {
  public:
   SchemaCompiler(const json::value& root, bool is_strict,
@@ -315,6 +328,44 @@ class SchemaCompiler {
     return patterns == nullptr ? no_patterns : patterns->get_object();
   }
 
+  // Adds the STRING of the undeclared keys of `rule`. If a declared key could
+  // be the only completion of a prefix, the automaton excludes the declared
+  // keys, so that no mask has to search them. NotFound means that no key is
+  // left.
+  absl::StatusOr<int> AddUndeclaredString(StringRule rule,
+                                          const MemberList& members) {
+    const size_t max_length =
+        rule.min_length + std::min(rule.max_length - rule.min_length,
+                                   builder_.bounds().max_extra_character_count);
+    if (!rule.has_patterns() && max_length == OutputBounds::kUnbounded)
+      return builder_.AddString(rule);
+    size_t rule_size = 0;
+    for (const auto* patterns : {&rule.patterns, &rule.excluded_patterns}) {
+      for (const std::string& pattern : *patterns)
+        rule_size += 64 + pattern.size();
+    }
+    bool needs_exclusion = false;
+    std::vector<std::string> names;
+    for (const MemberList::Declared& member : members.declared) {
+      RETURN_IF_ERROR(builder_.budget().SpendSteps(4 + member.name.size() / 2 +
+                                                   rule_size / 64));
+      ASSIGN_OR_RETURN(const bool is_match,
+                       builder_.MatchesRule(rule, member.name));
+      if (!is_match) continue;
+      names.push_back(EscapePatternText(member.name));
+      needs_exclusion |=
+          rule.has_patterns() || member.name.size() >= max_length;
+    }
+    if (!needs_exclusion) return builder_.AddString(rule);
+    rule.excluded_patterns.push_back(
+        fmt::format("^({})$", fmt::join(names, "|")));
+    absl::StatusOr<int> node = builder_.AddString(rule);
+    if (!absl::IsInvalidArgument(node.status())) return node;
+    return absl::InvalidArgumentError(
+        fmt::format("allows {} listed names, whose pattern {}", names.size(),
+                    std::string(node.status().message())));
+  }
+
   // Adds the keys of `rule` that match `pattern`, if it is not null, and no
   // other of patternProperties.
   absl::Status AddUndeclaredKeys(const SchemaKeywords& keywords,
@@ -330,7 +381,7 @@ class SchemaCompiler {
       (&other == pattern ? rule.patterns : rule.excluded_patterns)
           .emplace_back(other.key());
     }
-    const absl::StatusOr<int> key = builder_.AddString(rule);
+    const absl::StatusOr<int> key = AddUndeclaredString(rule, members);
     if (absl::IsNotFound(key.status())) return absl::OkStatus();
     RETURN_IF_ERROR(
         AddKeywordName(patterns.empty() ? "propertyNames" : "patternProperties",
@@ -475,9 +526,11 @@ class SchemaCompiler {
     for (const std::string_view constant : choices.constants)
       members.declared.push_back({constant, kReturnNode});
     for (const StringRule& rule : choices.rules) {
-      ASSIGN_OR_RETURN(const int string,
-                       AddKeywordName("pattern", builder_.AddString(rule)));
-      members.undeclared.push_back({string, kReturnNode});
+      const absl::StatusOr<int> string = AddUndeclaredString(rule, members);
+      if (absl::IsNotFound(string.status()) && !members.declared.empty())
+        continue;
+      RETURN_IF_ERROR(AddKeywordName("pattern", string.status()));
+      members.undeclared.push_back({*string, kReturnNode});
     }
     return builder_.AddMembers(members);
   }

@@ -113,6 +113,32 @@ TEST(SchemaCompilerTest, ConstrainsTheKeysAndSizeOfAMap) {
       R"({"required": ["ab"], "propertyNames": {"maxLength": 1}})", "required");
 }
 
+TEST(SchemaCompilerTest, ExcludesDeclaredKeysFromAKeyPattern) {
+  ExpectLanguage(
+      R"({"properties": {"a.": false, "é": false, "": false},
+          "propertyNames": {"maxLength": 2}, "additionalProperties": true})",
+      {R"({"ab":1,"a":2})"}, {R"({"a.":1})", R"({"é":1})", R"({"":1})"});
+  ExpectLanguage(R"({"uniqueItems": true, "minItems": 2, "items": {"anyOf": [
+                     {"const": "a"}, {"pattern": "^a$"}, {"pattern": "^[ab]$"}]}})",
+                 {R"(["b","a"])"}, {R"(["a","a"])"});
+}
+
+TEST(SchemaCompilerTest, LimitsTheDeclaredKeysThatAKeyPatternAllows) {
+  const auto make_schema = [](const std::string& properties,
+                              const char* pattern) {
+    return fmt::format(
+        R"({{"properties": {{{}}}, "patternProperties": {{"{}": true}}, )"
+        R"("additionalProperties": false}})",
+        properties, pattern);
+  };
+  const std::string long_key = '"' + std::string(200'000, 'a') + R"(b": true)";
+  const std::string many_keys = JoinCopies(3000, R"("a{}": true)");
+  for (const std::string& properties : {long_key, many_keys}) {
+    ExpectSchemaError(make_schema(properties, "^a"), "listed names");
+    EXPECT_OK(CompileTestSchema(make_schema(properties, "^x-")));
+  }
+}
+
 TEST(SchemaCompilerTest, ReadsTuplesOfDraft7) {
   ExpectLanguage(R"({"items": [{"const": 1}, {"const": 2}], "minItems": 1})",
                  {"[1]", "[1,2]", "[1,2,null]"}, {"[]", "[2]"});
