@@ -64,5 +64,30 @@ TEST_F(FinalUsageTest, ExitedOwnerIsFinalAfterTheReplayOfItsSpool) {
   EXPECT_EQ(GetUsage(other), GetExpectedUsage(4));
 }
 
+TEST_F(FinalUsageTest, ReplayIntoALedgerThatLacksTheRequestIsNotFinal) {
+  Gateway& owner = AddGateway();
+  const Ownership ownership = Accept(owner);
+  const std::filesystem::path spool_directory = options_.spool_directory;
+  options_.spool_directory += "-other";
+  Gateway& other = AddGateway();
+  owner.is_frozen = true;
+  QueryInteger("SELECT 0, end_without_owner(streams) FROM streams");
+  EndResumeWindow();
+  owner.ledger->Checkpoint(ownership, MakeTokens(4));
+  owner.ledger.reset();
+  options_.spool_directory = spool_directory;
+  OpenTransaction(options_.url,
+                  "CREATE TABLE backup AS TABLE requests; DELETE FROM requests")
+      .Commit();
+  AddGateway().ledger.reset();
+  OpenTransaction(options_.url, "INSERT INTO requests TABLE backup").Commit();
+
+  EXPECT_FALSE(IsUsageFinal(other, ownership));
+
+  AddGateway();
+  EXPECT_TRUE(IsUsageFinal(other, ownership));
+  EXPECT_EQ(GetUsage(other), GetExpectedUsage(4));
+}
+
 }  // namespace
 }  // namespace moeserve

@@ -376,6 +376,24 @@ TEST_F(GrantTest, LostOwnerKeepsItsGrantUntilItsSpoolIsReplayed) {
   EXPECT_EQ(ReadCommittedCalls(), CountCalls(20));
 }
 
+TEST_F(GrantTest, ReplayReleasesGrantsOnlyIfTheLeaseExpiresWithoutARenewal) {
+  Renew(*AcceptOne().ownership, {0, 50, 50});
+  const std::string renewal = fmt::format("renew_lease({})", kGrantLeaseId);
+  const std::string replay =
+      fmt::format("record_replayed_lease({})", kGrantLeaseId);
+  const std::string expiry = "record_availability(), expire_leases('-1 s', 10)";
+  const auto execute_calls = [&](const std::vector<std::string>& calls) {
+    for (const std::string& call : calls)
+      EXPECT_OK(connection_->Execute("SELECT " + call));
+    return ReadCommittedCalls();
+  };
+
+  EXPECT_EQ(execute_calls({renewal, replay, "expire_leases('1 hour', 10)"}),
+            CountCalls(50));
+  EXPECT_EQ(execute_calls({renewal, expiry}), CountCalls(50));
+  EXPECT_EQ(execute_calls({replay, expiry}), 0);
+}
+
 TEST_F(GrantTest, OnlyTheOldGrantOfALostOwnerExpires) {
   const Ownership lost = *AcceptOne().ownership;
   const int running_count = AcceptOne().grant.token_count;

@@ -57,11 +57,17 @@ absl::Status CommitBatch(postgres::Connection& connection,
 
 // See is_usage_final().
 absl::Status RecordReplayedLease(postgres::Connection& connection,
-                                 LeaseId lease_id, Duration statement_timeout) {
+                                 LeaseId lease_id,
+                                 std::span<const SpoolRecord> kept_records,
+                                 Duration statement_timeout) {
+  const bool has_unknown_deliveries =
+      std::ranges::any_of(kept_records, [&](const SpoolRecord& record) {
+        return record.lease_id == lease_id && record.failed_claim_id == 0;
+      });
   connection.set_deadline(Clock::now() + statement_timeout);
   return connection
-      .Execute("SELECT record_replayed_lease($1)",
-               postgres::Parameters().Add(lease_id))
+      .Execute("SELECT record_replayed_lease($1, $2)",
+               postgres::Parameters().Add(lease_id).Add(has_unknown_deliveries))
       .status();
 }
 
@@ -153,10 +159,6 @@ absl::Status SpoolReplayer::ReplayFile(const std::filesystem::path& path,
     ASSIGN_OR_RETURN(
         remaining,
         CommitSpoolRecords(*connection, contents.records, statement_timeout_));
-    if (writer_lease_id)
-      RETURN_IF_ERROR(RecordReplayedLease(*connection, *writer_lease_id,
-                                          statement_timeout_));
-    replayed_paths_.insert(path);
     spdlog::log(
         remaining.empty() ? spdlog::level::info : spdlog::level::warn,
         "replayed {} records of {}; {} name a request that this ledger lacks",
@@ -165,6 +167,10 @@ absl::Status SpoolReplayer::ReplayFile(const std::filesystem::path& path,
         kUnknownRecordRetentionSeconds) {
       remaining.clear();
     }
+    if (writer_lease_id)
+      RETURN_IF_ERROR(RecordReplayedLease(*connection, *writer_lease_id,
+                                          remaining, statement_timeout_));
+    replayed_paths_.insert(path);
   }
 
   if (remaining.size() * kSpoolRecordSize == bytes.size())

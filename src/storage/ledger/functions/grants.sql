@@ -142,8 +142,23 @@ BEGIN
     FROM unnest(owned_numbers) AS number;
 END $$;
 
--- Requires that the counts of the lease are final. The rows stay, because a
--- running request's recorded tokens count only through them.
+-- Releases the grants of the leases whose spool was replayed, and which have expired
+-- without a later renewal: the replayed file may be a copy of a running gateway's.
+-- The rows stay, because a running request's recorded tokens count only through them.
+CREATE OR REPLACE FUNCTION empty_replayed_grants(lease_duration interval)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  lease_ids bigint[] := ARRAY(
+    SELECT id FROM leases JOIN replayed_leases ON lease_id = id
+    WHERE renewed_at <= replayed_at AND is_lease_expired(renewed_at, lease_duration));
+BEGIN
+  IF cardinality(lease_ids) = 0 THEN RETURN; END IF;
+  UPDATE grants SET token_count = 0 WHERE ctid = ANY (ARRAY(
+    SELECT ctid FROM grants WHERE lease_id = ANY (lease_ids) AND token_count > 0
+    FOR UPDATE SKIP LOCKED));
+END $$;
+
+-- Requires that the counts of the lease are final.
 CREATE OR REPLACE FUNCTION empty_grants(owner_lease_id bigint)
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

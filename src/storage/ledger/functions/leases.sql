@@ -42,6 +42,7 @@ DECLARE
   stream streams;
   row_count integer := 0;
 BEGIN
+  PERFORM empty_replayed_grants(duration);
   FOR lease IN SELECT * FROM leases WHERE is_lease_expired(renewed_at, duration)
   LOOP
     FOR stream IN

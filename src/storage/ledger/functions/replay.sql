@@ -45,12 +45,17 @@ BEGIN
   END LOOP;
 END $$;
 
--- Follows the replay of the spool file of an exited gateway. Only then are its
+-- Follows the replay of a spool file that no process has locked. Only then are its
 -- counts final: a record that another gateway has adopted may have a live owner.
-CREATE OR REPLACE FUNCTION record_replayed_lease(writer_lease_id bigint)
+-- While the lease has a row, empty_replayed_grants() releases its grants.
+CREATE OR REPLACE FUNCTION record_replayed_lease(
+  writer_lease_id bigint, has_unknown_deliveries boolean DEFAULT false)
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM empty_grants(writer_lease_id);
-  INSERT INTO replayed_leases VALUES (writer_lease_id)
-    ON CONFLICT (lease_id) DO UPDATE SET replayed_at = now();
+  IF NOT EXISTS (SELECT FROM leases WHERE id = writer_lease_id) THEN
+    PERFORM empty_grants(writer_lease_id);
+  END IF;
+  INSERT INTO replayed_leases VALUES (writer_lease_id, now(), has_unknown_deliveries)
+    ON CONFLICT (lease_id) DO UPDATE
+      SET replayed_at = now(), is_partial = has_unknown_deliveries;
 END $$;

@@ -23,5 +23,6 @@ BEGIN
       SELECT FROM superseded_owners AS owners
       WHERE request_id = request AND NOT EXISTS (
         SELECT FROM replayed_leases LEFT JOIN leases ON id = lease_id
-        WHERE lease_id = owners.lease_id AND (renewed_at > replayed_at) IS NOT TRUE));
+        WHERE lease_id = owners.lease_id AND NOT is_partial
+          AND (renewed_at > replayed_at) IS NOT TRUE));
 END $$;
