@@ -8,6 +8,7 @@ import struct
 import subprocess
 import time
 
+import psutil
 import pytest
 
 from faults import network
@@ -73,6 +74,35 @@ def test_tokens_whose_acknowledgements_are_lost_are_billed(private_network, star
     record = wait_for_record(client, stream.request_id, "failed")
     with check_known_issue():
         assert record["usage"]["completion_tokens"] == len(stream.positions)
+
+
+@mark_known_issue("only a reset or a killed gateway's kernel has the acknowledgement")
+@pytest.mark.parametrize("ending", ["reset", "kill"])
+def test_token_whose_acknowledgement_the_gateway_cannot_read_is_billed(private_network,
+                                                                       start_cluster, ending):
+    cluster = start_cluster()
+    client = cluster.make_client()
+    with freeze_processes(cluster.get_pids("expert-host")):
+        stream = client.open_stream(LONG_BODY)
+        port = stream.connection.sock.getsockname()[1]
+        # Extends the delay of the client's acknowledgements. A reset passes.
+        network.add_table("partition", "input", [f"tcp sport {port} tcp flags & rst == 0 drop"])
+    stream.read_tokens(1)
+
+    if ending == "kill":
+        gateway_pids = cluster.get_pids("gateway")
+        with freeze_processes(gateway_pids):
+            network.run_nft("flush", "ruleset")
+            wait_until(lambda: "unacked" not in get_gateway_socket_state(port), "acknowledgements")
+            kill_processes(gateway_pids)
+        wait_until(lambda: not any(map(psutil.pid_exists, gateway_pids)), "the gateway's exit")
+    stream.connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    stream.close()
+
+    wait_for_health(client)
+    record = wait_for_record(client, stream.request_id, "failed")
+    with check_known_issue():
+        assert record["usage"]["expert_calls"] > 0
 
 
 def test_a_reset_does_not_bill_a_response_that_never_arrived(private_network, start_cluster):

@@ -1,5 +1,6 @@
 """Gateways that do not hear each other divide each quota."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -12,6 +13,7 @@ from faults import network
 from harness.client import Client
 from harness.deployment import CLIENT_ADDRESS
 from harness.expectations import count_expert_calls
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
                           kill_processes)
 from harness.namespaces import enter_private_network
@@ -69,6 +71,29 @@ def test_separated_gateways_admit_one_quota_of_streams(cluster, delay_seconds):
     assert sorted(response.status for response in responses) == [200] * 12 + [429] * 24
     for connection in connections:
         connection.close()
+
+
+@mark_known_issue("a draining gateway without peer connections counts as exited")
+def test_separated_gateway_that_drains_keeps_its_share(cluster):
+    clients = create_clients(cluster, max_streams=12, expert_calls_per_second=None)
+    remaining_count = count_remaining_streams(clients[0])
+    cut_peer_connections(cluster)
+    time.sleep(LIVENESS_SECONDS)
+    streams = [client.open_stream(LONG_BODY) for client in clients[1:] for _ in range(4)]
+
+    kill_processes(cluster.get_pids("gateway")[1:], signal.SIGTERM)
+
+    admin = cluster.make_admin_client()
+    wait_until(lambda: [node["state"] for node in admin.get_json("/admin/status")["nodes"]]
+               .count("draining") == 2, "the drains")
+    deadline = time.monotonic() + 10 * TABLE_DELAY_SECONDS
+    with contextlib.ExitStack() as stack:
+        for stream in streams:
+            stack.callback(stream.close)
+        while time.monotonic() < deadline:
+            count = count_remaining_streams(clients[0])
+            with check_known_issue():
+                assert count <= remaining_count - len(streams)
 
 
 def test_separated_gateways_admit_one_bucket_of_expert_calls(cluster):

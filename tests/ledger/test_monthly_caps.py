@@ -101,6 +101,17 @@ def test_one_body_crosses_the_cap(cluster, prompt_count):
     assert read_settled_calls(clients[0]) == 2 * body_calls
 
 
+@mark_known_issue("a delivery is granted whole while the cap has one call left")
+def test_body_that_is_larger_than_the_cap_keeps_the_cap(cluster):
+    _, [client, _] = create_clients(cluster)
+
+    client.complete(make_body(0, max_tokens=300))
+
+    calls = read_settled_calls(client)
+    with check_known_issue():
+        assert calls < CAP + FIRST_TOKEN_CALLS
+
+
 def test_resume_cannot_claim_tokens_past_the_cap(cluster):
     _, clients = create_clients(cluster)
     with freeze_processes(cluster.get_pids("expert-host")):

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness.expectations import assert_usage
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes, kill_processes,
                           wait_for_health, wait_for_record)
 from harness.program import wait_until
@@ -65,6 +66,35 @@ def test_deliveries_in_an_outage_are_billed_after_the_loss_of_the_spool(start_cl
     assert (usage["requests"], usage["completion_tokens"]) == (2, 400 + len(running.positions))
     [orchestrator] = cluster.get_processes("orchestrator")
     wait_until(lambda: count_replicated_records(cluster, orchestrator) == 0, "an empty replica")
+
+
+@mark_known_issue("a spool has one replica, in the memory of an orchestrator")
+def test_deliveries_are_billed_after_the_loss_of_the_spool_and_its_replica(start_cluster):
+    cluster = start_cluster(orchestrators=2, orchestrator_flag=NO_ADMISSION_LIMITS,
+                            gateway_flag="--settlement-timeout=1")
+    client = cluster.make_client()
+    with contextlib.ExitStack() as outage:
+        with freeze_processes(cluster.get_pids("expert-host")):
+            stream = client.open_stream(LONG_BODY | {"max_tokens": 20})
+            outage.enter_context(cluster.freeze_postgres())
+            # No checkpoint waits in PostgreSQL's socket, because the connection is stalled.
+            wait_until(lambda: client.request("GET", "/health").status == 503, "the outage")
+        assert len(stream.read_to_end().positions) == 20
+        holder_pid = wait_until(lambda: next(
+            (process["pid"] for process in cluster.get_processes("orchestrator")
+             if count_replicated_records(cluster, process) > 0), None), "the replica")
+        with freeze_processes([holder_pid]):
+            destroy_gateway(cluster, 0)
+            kill_processes([holder_pid])
+    wait_for_health(client)
+
+    def fetch_ended_record():
+        record = client.get_json(f"/v1/requests/{stream.request_id}")
+        return record["status"] != "running" and record
+
+    record = wait_until(fetch_ended_record, "the end of the request")
+    with check_known_issue():
+        assert record["usage"]["completion_tokens"] == 20
 
 
 def test_evidence_survives_successive_losses_of_each_holder(start_cluster):
