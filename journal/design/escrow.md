@@ -34,7 +34,7 @@ A delivery is granted only while billed + reserved calls are below the cap, so t
 |---|---|---|
 | Which month pays? | Every reservation counts in the current month. If a grant does not fit its request's past month, that month is closed | A month in each grant. The roll-up decides where a bill is posted, by finality and by `capped_months`, and so can contradict it. One request would also need a bill for each month |
 | How does an accept avoid its tenant's lock? | Allowances: 16 rows that hold half of an ample rest, drawn with `SKIP LOCKED`. They are reservations like any other, nothing returns to them, and any can be deleted | A lock for each capped tenant in a batch; see "control" below. On paper: a pool for each gateway, which needs a lease's lifecycle; a shared lock with a margin, which still sums the rows in each batch |
-| When is a lost gateway's grant released? | At its spool's replay, or else after the finality delay | Never: a lost disk would block that part of the cap for the month. At the lease's expiry: a gateway that is only cut off still delivers |
+| When is a lost gateway's grant released? | At its spool's replay, once it [has stopped renewing its lease](../bugs/ledger/spool-copy-releases-grants.md), or else after the finality delay | Never: a lost disk would block that part of the cap for the month. At the lease's expiry: a gateway that is only cut off still delivers |
 
 ## What failed
 

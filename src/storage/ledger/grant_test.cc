@@ -376,22 +376,23 @@ TEST_F(GrantTest, LostOwnerKeepsItsGrantUntilItsSpoolIsReplayed) {
   EXPECT_EQ(ReadCommittedCalls(), CountCalls(20));
 }
 
-TEST_F(GrantTest, ReplayReleasesGrantsOnlyIfTheLeaseExpiresWithoutARenewal) {
+TEST_F(GrantTest, ReplayReleasesGrantsOnlyIfTheRenewalsEndedWithIt) {
   Renew(*AcceptOne().ownership, {0, 50, 50});
-  const std::string renewal = fmt::format("renew_lease({})", kGrantLeaseId);
-  const std::string replay =
-      fmt::format("record_replayed_lease({})", kGrantLeaseId);
-  const std::string expiry = "record_availability(), expire_leases('-1 s', 10)";
-  const auto execute_calls = [&](const std::vector<std::string>& calls) {
-    for (const std::string& call : calls)
-      EXPECT_OK(connection_->Execute("SELECT " + call));
+  const auto expire_after_replay = [&](int replay_age_seconds,
+                                       int renewal_age_seconds) {
+    EXPECT_OK(connection_->ExecuteScript(fmt::format(
+        R"(SELECT renew_lease({0}), record_replayed_lease({0});
+           UPDATE availability SET start_time = now() - interval '1 hour';
+           UPDATE replayed_leases SET replayed_at = now() - interval '{1} s';
+           UPDATE leases SET renewed_at = now() - interval '{2} s';
+           SELECT expire_leases('12 s', 10))",
+        kGrantLeaseId, replay_age_seconds, renewal_age_seconds)));
     return ReadCommittedCalls();
   };
 
-  EXPECT_EQ(execute_calls({renewal, replay, "expire_leases('1 hour', 10)"}),
-            CountCalls(50));
-  EXPECT_EQ(execute_calls({renewal, expiry}), CountCalls(50));
-  EXPECT_EQ(execute_calls({replay, expiry}), 0);
+  EXPECT_EQ(expire_after_replay(0, 1), CountCalls(50));
+  EXPECT_EQ(expire_after_replay(60, 4), CountCalls(50));
+  EXPECT_EQ(expire_after_replay(5, 4), 0);
 }
 
 TEST_F(GrantTest, OnlyTheOldGrantOfALostOwnerExpires) {

@@ -142,15 +142,17 @@ BEGIN
     FROM unnest(owned_numbers) AS number;
 END $$;
 
--- Releases the grants of the leases whose spool was replayed, and which have expired
--- without a later renewal: the replayed file may be a copy of a running gateway's.
+-- Releases the grants of the leases whose spool was replayed, once they have missed
+-- three renewals: the replayed file may be a copy of a running gateway's. An exited
+-- gateway's last renewal can arrive after the replay, by less than `lease_duration`.
 -- The rows stay, because a running request's recorded tokens count only through them.
 CREATE OR REPLACE FUNCTION empty_replayed_grants(lease_duration interval)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   lease_ids bigint[] := ARRAY(
     SELECT id FROM leases JOIN replayed_leases ON lease_id = id
-    WHERE renewed_at <= replayed_at AND is_lease_expired(renewed_at, lease_duration));
+    WHERE renewed_at < replayed_at + lease_duration
+      AND is_lease_expired(renewed_at, '3 s'));
 BEGIN
   IF cardinality(lease_ids) = 0 THEN RETURN; END IF;
   UPDATE grants SET token_count = 0 WHERE ctid = ANY (ARRAY(
