@@ -183,7 +183,8 @@ SampledToken TokenSource::GetToken(int position) const {
 
 void TokenSource::HandleAdmission(int cached_token_count) {
   // The quota counts the work that runs, whatever the bill.
-  quota_->UseCalls(CountPrefillCalls(cached_token_count));
+  used_call_count_ = CountPrefillCalls(cached_token_count);
+  quota_->UseCalls(used_call_count_);
   if (cached_token_count > 0) quota_->SetUnusedCalls(EstimateDecodeCalls());
   if (!CachedTokenLookup::IsNeeded(content_.generation, cached_token_count))
     return HandleCachedTokenCount(cached_token_count);
@@ -195,7 +196,10 @@ void TokenSource::HandleAdmission(int cached_token_count) {
 void TokenSource::HandleCachedTokenCount(absl::StatusOr<int> token_count) {
   cached_token_lookup_.reset();
   has_ledger_failed_ = !token_count.ok();
-  if (has_ledger_failed_) return HandleGenerationFailure(token_count.status());
+  if (has_ledger_failed_) {
+    quota_->UseCalls(-used_call_count_);  // A refusal costs no quota.
+    return HandleGenerationFailure(token_count.status());
+  }
   cached_token_count_ = *token_count;
   on_change_();
 }
@@ -222,6 +226,7 @@ void TokenSource::HandleTokens(std::span<SampledToken> tokens, bool is_last) {
   }
   metrics.completion_tokens.Increment();
   quota_->UseCalls(calls_per_token_);
+  used_call_count_ += calls_per_token_;
   if (tokens.empty()) return;
   for (SampledToken& token : tokens) {
     tokens_.push_back(token.token);

@@ -116,6 +116,7 @@ class TokenSource : private ChoiceGenerator::Observer {
   std::optional<QuotaReservation> quota_;
   std::optional<RequestHash> owned_hash_;
   bool is_replay_charged_ = false;  // In full, until its admission.
+  int64_t used_call_count_ = 0;     // Since the admission of a new request.
   PromptGroup group_;
   std::optional<ChoiceGenerator> generation_;
   std::vector<TokenId> tokens_;

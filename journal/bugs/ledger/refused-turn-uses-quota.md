@@ -1,0 +1,13 @@
+# A next turn that got 503 used the quota
+
+**Found by** the bills tester, a model, before the release.
+
+**How it showed.** A turn of 3,000 new tokens was refused while its previous turn's gateway was paused. The tenant's next request got 429 with `Retry-After: 21`.
+
+**Cause.** The prefill was charged at the admission, and nothing refunded it when the lookup of the paid prefix failed.
+
+**Fix.** A failed lookup refunds the prefill and the tokens generated meanwhile. A first attempt only described the charge in the manual, which weakened a promise.
+
+**Cost.** The orchestrator's work during the wait of 4 s is charged to nobody. It still holds a stream slot.
+
+**Test.** `test_refused_next_turn_uses_no_quota`.
