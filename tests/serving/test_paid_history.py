@@ -9,6 +9,7 @@ import pytest
 from harness.choices import join_choices
 from harness.expectations import assert_usage, count_expert_calls
 from harness.known_issues import check_known_issue, mark_known_issue
+from harness.ledger import get_ledger
 from harness.load import (NO_ADMISSION_LIMITS, freeze_processes, kill_processes, wait_for_record,
                           wait_for_status)
 from harness.program import wait_until
@@ -110,6 +111,41 @@ def test_next_turn_is_refused_until_a_paused_gateway_commits_its_bill(start_clus
 
     assert response.parse_json(503)["error"]["retryable"]
     assert get_cached_count(send_turn(client, history + MESSAGE)) >= len(history) - 1
+
+
+def test_refused_next_turn_uses_no_quota(start_cluster):
+    cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    # The burst covers the first turn. The next turn's prompt is over 10 s of the rate.
+    first_client = cluster.create_tenant(expert_calls_per_second=25000)
+    client = cluster.make_client(gateway=1)
+    client.api_key = first_client.api_key
+    wait_for_status(client, {"prompt": [1], "max_tokens": 1}, 200)
+    body = BODY | {"prompt": PROMPT, "max_tokens": 200}
+    [reference] = cluster.run_reference([body])
+    stream = first_client.open_stream(body).read_tokens(1)
+
+    with freeze_processes(cluster.get_pids("gateway")[:1]):
+        refusal = send_turn(client, PROMPT + reference["token_ids"] + [7] * 3500)
+        response = send_turn(client, [1])
+
+    stream.close()
+    assert refusal.parse_json(503)["error"]["code"] == "ledger_unavailable"
+    assert response.status == 200
+
+
+def test_history_is_paid_once_after_a_restore_that_renumbers_its_tenant(start_cluster, dump_file):
+    source = start_cluster(orchestrator_flag=NO_CACHE_FLAGS)
+    target = start_cluster(orchestrator_flag=NO_CACHE_FLAGS)
+    client = source.make_client()
+    history = PROMPT + generate_reply(client, {"prompt": PROMPT})
+    wait_for_record(client, wait_for_accept(client), "completed")
+
+    get_ledger(source).run_command("backup", dump_file)
+    get_ledger(target).run_command("restore", dump_file, "--unverified-keys=keep")
+
+    body = {"prompt": history + MESSAGE, "max_tokens": 1}
+    assert get_cached_count(wait_for_status(target.make_client(), body, 200)) == 239
 
 
 @pytest.mark.parametrize("is_gateway_killed", [False, True])

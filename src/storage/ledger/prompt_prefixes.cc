@@ -1,17 +1,14 @@
 #include "storage/ledger/prompt_prefixes.h"
 
-#include <fmt/format.h>
-
 #include "base/crypto.h"
 
 namespace moeserve {
 
 // A tenant that could construct collisions would not pay for its prompts.
-std::string ComputePrefixHashes(TenantId tenant_id, uint64_t model_fingerprint,
+std::string ComputePrefixHashes(uint64_t model_fingerprint,
                                 std::span<const TokenId> tokens) {
   constexpr size_t kHashSize = 6;
-  std::string digest =
-      ComputeSha256(fmt::format("{} {}", tenant_id, model_fingerprint));
+  std::string digest = ComputeSha256(std::to_string(model_fingerprint));
   std::string hashes = digest.substr(0, kHashSize);
   for (; tokens.size() >= kPrefixPageTokenCount;
        tokens = tokens.subspan(kPrefixPageTokenCount)) {

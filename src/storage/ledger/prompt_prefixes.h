@@ -54,10 +54,11 @@ inline int CountSuffixTokens(size_t prompt_token_count) {
   return static_cast<int>(std::min<size_t>(4, prompt_token_count / 16));
 }
 
-// Returns 6 bytes for the tenant and model, and 6 for each full page of
+// Returns 6 bytes for the model, and 6 for each full page of
 // `tokens`. Each hash covers all that precedes it, so the results for prompts
-// with common pages are adjacent in byte order.
-std::string ComputePrefixHashes(TenantId tenant_id, uint64_t model_fingerprint,
+// with common pages are adjacent in byte order. They omit the tenant, whose id
+// a restore can change.
+std::string ComputePrefixHashes(uint64_t model_fingerprint,
                                 std::span<const TokenId> tokens);
 
 }  // namespace moeserve

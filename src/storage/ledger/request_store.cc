@@ -173,8 +173,7 @@ IndexedPrompt IndexPrompt(const NewRequest& request) {
   }
   const auto head =
       prompt.first(prompt.size() - CountSuffixTokens(prompt.size()));
-  return {Bytes{ComputePrefixHashes(request.tenant_id,
-                                    request.model_fingerprint, head)},
+  return {Bytes{ComputePrefixHashes(request.model_fingerprint, head)},
           EncodeTokens(head.last(head.size() % kPrefixPageTokenCount)),
           EncodeTokens(prompt.subspan(head.size()))};
 }
@@ -437,8 +436,8 @@ absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
   parameters.AddArray(items, &PrefixQuery::tenant_id)
       .AddArray(items,
                 [](Query query) {
-                  return Bytes{ComputePrefixHashes(
-                      query.tenant_id, query.model_fingerprint, query.prompt)};
+                  return Bytes{ComputePrefixHashes(query.model_fingerprint,
+                                                   query.prompt)};
                 })
       .AddArray(items, [](Query query) { return EncodeTokens(query.prompt); })
       .AddArray(items, &PrefixQuery::known_token_count);

@@ -200,15 +200,14 @@ TEST_F(PromptPrefixTest, OtherTenantsAndModelsShareNothing) {
   ++other_model.model_fingerprint;
 
   EXPECT_EQ(CountPaidTokens(query), 200);
-  for (const PrefixQuery& other : {other_tenant, other_model}) {
-    EXPECT_EQ(CountPaidTokens(other), 0);
-    EXPECT_NE(ComputePrefixHashes(other.tenant_id, other.model_fingerprint,
-                                  other.prompt)
-                  .substr(6),
-              ComputePrefixHashes(query.tenant_id, query.model_fingerprint,
-                                  query.prompt)
-                  .substr(6));
-  }
+  EXPECT_EQ(CountPaidTokens(other_tenant), 0);
+  EXPECT_EQ(CountPaidTokens(other_model), 0);
+  other_tenant.prompt.resize(150);  // Shares only whole pages.
+  EXPECT_EQ(CountPaidTokens(other_tenant), 0);
+  EXPECT_NE(
+      ComputePrefixHashes(other_model.model_fingerprint, query.prompt)
+          .substr(6),
+      ComputePrefixHashes(query.model_fingerprint, query.prompt).substr(6));
 }
 
 TEST_F(PromptPrefixTest, ExpiresFiveMinutesAfterItsLastEnd) {
