@@ -22,7 +22,8 @@ including a relay or a resume through a gateway of 0.8.0, is covered without kno
 
 - The key omits the last four tokens of a prompt, which can merge with the answer in text.
 - The search goes from the longest earlier prompt to the shortest, and stops at one that has paid for part of itself. A turn of a long conversation thus reads one row.
-- Hashes are SHA-256, cut to 6 bytes, and start from the tenant and the model. With a hash that a tenant could invert, it could make any prompt free.
+- Hashes are SHA-256, cut to 6 bytes, and start from the model. With a hash that a tenant could invert, it could make any prompt free. A birthday collision takes about 2^25 hashes for each page,
+  as the chain uses the full digests, and gives one page of the tenant's for the price of another. The tenant is a column of the index, because a restore can change its id.
 - With `n`, the ledger has the choices' tokens in one sequence, and only the tokenizer knows where each ends. The gateway splits them.
 - A prefix that ends inside an earlier prompt counts in whole pages. Counting its tokens would read a payload for every request with a system prompt.
 

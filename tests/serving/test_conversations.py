@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 
-from harness.expectations import assert_stream_matches
+from harness.expectations import assert_stream_matches, assert_usage
 from harness.load import (NO_ADMISSION_LIMITS, freeze_processes, kill_processes, wait_for_health,
                           wait_for_record, wait_for_status)
 from harness.program import wait_until
@@ -192,6 +192,7 @@ def test_cancelled_reply_is_cached_only_as_far_as_it_was_billed(start_cluster):
     billed_count = stream.read_to_end().usage["completion_tokens"]
     [reference] = cluster.run_reference([body])
     assert 128 + 64 <= send_next_turn(cluster, client, reference["token_ids"]) < 128 + billed_count
+    wait_for_cache_hits(cluster, 128 + 64)
 
 
 def test_reply_is_not_cached_before_its_bill_is_committed(start_cluster):
@@ -208,10 +209,14 @@ def test_reply_is_not_cached_before_its_bill_is_committed(start_cluster):
     stream.close()
     client = cluster.make_client(gateway=1)
     wait_for_health(client)
-    body = {"prompt": BODY["prompt"] + stream.token_ids + MESSAGE, "max_tokens": 1}
-    next_usage = wait_for_status(client, body, 200).parse_json()["usage"]
+    body = BODY | {"prompt": BODY["prompt"] + stream.token_ids + MESSAGE, "max_tokens": 8,
+                   "return_token_ids": True}
+    next_turn = wait_for_status(client, body, 200).parse_json()
+    [reference] = cluster.run_reference([body])
+    assert next_turn["choices"][0]["token_ids"] == reference["token_ids"]
+    assert_usage(next_turn["usage"], 8)
     usage = wait_for_record(client, stream.request_id, "failed")["usage"]
-    assert (next_usage["prompt_tokens_details"]["cached_tokens"]
+    assert (next_turn["usage"]["prompt_tokens_details"]["cached_tokens"]
             == 128 + usage["completion_tokens"] - 1)
 
 

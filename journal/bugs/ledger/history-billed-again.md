@@ -27,5 +27,4 @@ with the reports that they tested, since it has no ledger.
 the conversation until a lost disk returns would be worse. The same holds for what only a spool has reported, if the request has `n` or the next turn has only a part of it: a spool record
 has room for one hash. And of over 256 answers to one prompt within 5 minutes, the oldest count only as cache hits, which bounds the time of a lookup.
 
-The bills tester, a model, found three more. A repeat of a prompt, or another that shares only its pages, does not wait for an uncommitted bill: the ledger cannot tell it from a concurrent request, which
-would then wait up to 1.3 s. A gateway of 0.8.0 still bills the hit, and has lost the orchestrator's credits and long wait. And a restore that renumbers a tenant cannot rewrite its hashes.
+A [repeat of a prompt](repeated-prompt-billed-again.md) does not wait for an uncommitted bill. A gateway of 0.8.0 still bills the hit, and [has lost the credits and the long wait](upgrade-bills-history-again.md).

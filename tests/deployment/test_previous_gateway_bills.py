@@ -1,0 +1,61 @@
+"""A gateway of the previous release bills by the cache hit, which a late bill must not lower."""
+
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+from harness.known_issues import check_known_issue, mark_known_issue
+from harness.load import (NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes, wait_for_health,
+                          wait_for_status)
+from harness.program import PREVIOUS_BINARY, wait_until
+
+BODY = {"max_tokens": 80, "ignore_eos": True, "seed": 1, "return_token_ids": True}
+MESSAGE = list(range(900, 916))
+# A token takes at least 24 ms, so the ledger's pause precedes the end of the output.
+SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.001"]
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs `make build/previous/moeserve`")
+@mark_known_issue("an upgraded orchestrator waits only 0.2 s for a bill")
+def test_next_turn_waits_for_the_late_bill_of_a_previous_gateway(start_cluster):
+    cluster = start_cluster(gateways=2, no_restart=True, no_pinning=True,
+                            expert_host_flag=SLOW_CALL_FLAGS, orchestrator_flag=NO_ADMISSION_LIMITS)
+    previous_client, upgraded_client = cluster.make_client(), cluster.make_client(gateway=1)
+    gateway = cluster.get_processes("gateway")[0]
+    kill_processes([gateway["pid"]])
+    wait_until(lambda: not psutil.pid_exists(gateway["pid"]), "the gateway's exit")
+
+    def count_requests():
+        return len(previous_client.get_json("/v1/requests")["data"])
+
+    def count_cached_tokens(prompt, next_client):
+        request_count = count_requests()
+        with ThreadPoolExecutor() as executor:
+            first_turn = executor.submit(previous_client.complete, BODY | {"prompt": prompt})
+            wait_until(lambda: count_requests() > request_count, "the accept")
+            with cluster.freeze_postgres():
+                reply = first_turn.result().parse_json()["choices"][0]["token_ids"]
+                body = {"prompt": prompt + reply + MESSAGE, "max_tokens": 1}
+                next_turn = executor.submit(next_client.complete, body)
+                time.sleep(1)  # An orchestrator of 0.8.0 waits for 2 s.
+        if next_turn.result().status == 503:  # On busy cores, the pause becomes an outage.
+            wait_for_status(previous_client, SHORT_BODY, 200)
+            return None
+        return next_turn.result().parse_json()["usage"]["prompt_tokens_details"]["cached_tokens"]
+
+    with subprocess.Popen([PREVIOUS_BINARY, *gateway["command"][1:]]) as process:
+        try:
+            for client in (previous_client, upgraded_client):
+                wait_for_health(client)
+                wait_for_status(client, SHORT_BODY, 200)
+
+            cached_counts = [count_cached_tokens([10] * 200, previous_client),
+                             count_cached_tokens([11] * 200, upgraded_client)]
+        finally:
+            process.kill()
+
+    with check_known_issue():
+        assert cached_counts == [279, 279]
