@@ -114,6 +114,22 @@ def test_integer_may_have_a_fraction_before_its_exponent(tmp_path, start_cluster
         assert text == "8.1e9"
 
 
+@mark_known_issue("a mask cannot tell 2e-5 from the invalid 2 if the maximum is 1")
+def test_number_may_exceed_its_maximum_before_its_exponent(tmp_path, start_cluster):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config(
+        "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))
+    client = start_cluster(model_dir=import_checkpoint(checkpoint)).make_client()
+
+    def complete(maximum):
+        body = {"prompt": [1], "max_tokens": 4} | make_format_fields({"maximum": maximum})
+        return client.complete(body | force_text("2e-5")).parse_json()["choices"][0]["text"]
+
+    assert complete(2) == "2e-5"
+    text = complete(1)
+    with check_known_issue():
+        assert text == "2e-5"
+
+
 def test_qwen3_format_makes_parallel_calls_and_renders_them(tmp_path, start_cluster):
     cluster = start_model(tmp_path, start_cluster, "--chat-format=qwen3")
 

@@ -35,7 +35,7 @@ TASKS = [
         ["latitude", "longitude"], {"type": "number", "minimum": -90, "maximum": 90})),
     ("The message id is 1234567890123456789012.", {"id": INTEGER}),
     ("Pi is 3.14159265358979323846.", {"pi": {"type": "number"}}),
-    ("The population is 8e9.", {"population": INTEGER | {"minimum": 0}}),
+    ("The population is 8.1e9.", {"population": INTEGER | {"minimum": 0}}),
     ("The price is 19.90 EUR.", {"price": POSITIVE, "currency": {"enum": ["EUR", "USD"]}}),
     ("The status page is https://example.com:8443/status?page=2#top.", {"url": make_string("uri")}),
     ("The file is at s3://bucket/red%20car.txt.", {"uri": make_string("uri")}),
@@ -102,7 +102,10 @@ def compare_answers(client, mode, fact, properties):
     else:
         answer = choice["message"]["content"]
     jsonschema.Draft7Validator(schema).validate(json.loads(answer))
-    return parse_valid_json(text, schema), json.loads(answer)
+    expected = parse_valid_json(text, schema)
+    if expected is not None and mode != "object":  # Keys outside `properties` are masked.
+        expected = {key: value for key, value in expected.items() if key in properties}
+    return expected, json.loads(answer)
 
 
 @pytest.mark.skipif(not MODEL_DIRECTORY, reason="needs MOESERVE_GRANITE_DIRECTORY")

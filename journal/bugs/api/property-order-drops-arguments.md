@@ -10,6 +10,6 @@
 
 **Not changed.** With several tools the name stays first. Arguments that are invalid for the intended tool and valid for another would otherwise force the other's name.
 
-**Cost.** A schema without `additionalProperties: false` can get other keys, after its required ones.
+**Cost.** A schema whose `additionalProperties` allows other keys can get them, after its required ones. Without that keyword they [stay masked](masked-model-drifts.md).
 
 **Tests.** `SchemaCompilerTest.AllowsAnyOrderIfAPropertyIsOptional` and `KeysOfAMapAreDistinct`, `RandomSchemasTest`, `test_qwen3_format_makes_parallel_calls_and_renders_them`, `test_trained_constraints.py`.

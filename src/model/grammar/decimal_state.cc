@@ -17,6 +17,10 @@ using BigInteger =
 // Digits that only an exponent can make valid end here.
 constexpr int kMaxScaledDigitCount = 24;
 constexpr int kMaxExponentZeroCount = 4;  // Leading zeros.
+// Magnitudes below 10^-5 and from 10^15 on are usually written with an
+// exponent.
+constexpr int kMinPlainOrder = -4;
+constexpr int kMaxPlainOrder = 15;
 constexpr int kUnboundedExponent = 100'000'000;
 
 // Returns `value` in units of 10^`unit`, which must not exceed `exponent`.
@@ -125,7 +129,21 @@ bool IsDiscrete(const wire::DecimalRange& range) {
                               !IsLess(range.minimum(), range.maximum()));
 }
 
+// Returns true if each value with the sign is usually written with an exponent.
+bool NeedsExponent(const wire::DecimalRange& range, bool is_negative) {
+  const MagnitudeRange magnitudes(range, is_negative);
+  const wire::DecimalValue* lower = magnitudes.lower();
+  const wire::DecimalValue* upper = magnitudes.upper();
+  return (lower != nullptr && ComputeOrder(*lower) > kMaxPlainOrder) ||
+         (upper != nullptr && upper->significand() > 0 &&
+          ComputeOrder(*upper) < kMinPlainOrder);
+}
+
 }  // namespace
+
+bool HasOnlyIntegers(const wire::DecimalRange& range) {
+  return range.has_step() && range.step().exponent() >= 0;
+}
 
 bool HasValueCount(const wire::DecimalRange& range, int count) {
   if (!range.has_minimum() || !range.has_maximum() || count == 0) return true;
@@ -147,12 +165,16 @@ bool DecimalState::ConsumeByte(const wire::DecimalRange& range, int byte) {
   if (phase_ >= Phase::kExponentStart) return ConsumeExponentByte(byte);
   if (byte >= '0' && byte <= '9') return ConsumeDigit(range, byte);
   if (byte == '-' && phase_ == Phase::kStart) {
+    // Otherwise a model that starts a negative number is forced to write -0.
+    if (range.has_minimum() && !IsLess(range.minimum(), {})) return false;
     is_negative_ = true;
     phase_ = Phase::kSign;
     return CanComplete(range);
   }
   if (range.is_canonical()) return false;
   if (byte == '.' && phase_ == Phase::kInteger) {
+    if (HasOnlyIntegers(range) && !NeedsExponent(range, is_negative_))
+      return false;
     is_first_digit_valid_ = integer_digit_count_ == 1 && IsComplete(range);
     phase_ = Phase::kPoint;
     return CanComplete(range);
@@ -226,8 +248,9 @@ bool DecimalState::CanComplete(const wire::DecimalRange& range) const {
   const bool is_scientific = integer_digit_count_ == 1 &&
                              !is_first_digit_valid_ &&
                              std::ssize(digits_) > fraction_digit_count_;
-  return CanReachRange(
-      range, !range.is_canonical() && (is_scientific || !IsDiscrete(range)));
+  return CanReachRange(range, !range.is_canonical() &&
+                                  NeedsExponent(range, is_negative_) &&
+                                  (is_scientific || !IsDiscrete(range)));
 }
 
 bool DecimalState::CanReachRange(const wire::DecimalRange& range,

@@ -8,6 +8,9 @@
 
 namespace moeserve {
 
+// Returns true if the step of `range` is an integer.
+bool HasOnlyIntegers(const wire::DecimalRange& range);
+
 // Returns true if `range` has at least `count` values.
 bool HasValueCount(const wire::DecimalRange& range, int count);
 
@@ -18,10 +21,11 @@ bool IsLess(const wire::DecimalValue& left, const wire::DecimalValue& right);
 // still be completed, by exact arithmetic.
 //
 // An exponent can bring almost any digits into a range, and a model that has
-// written an invalid number would be forced to add one. So a discrete value
-// starts like a valid one without an exponent, or is in scientific notation
-// with a first digit that is not valid by itself: the integer 2.5 ends as 2.0,
-// and not as 2.5e1.
+// written an invalid number would be forced to add one. So a number starts
+// like a valid one without an exponent, and an integer has no point. A range of
+// only very small or very large values is exempt, but a discrete value in it
+// must be in scientific notation with a first digit that is not valid by
+// itself.
 class DecimalState {
  public:
   bool ConsumeByte(const wire::DecimalRange& range, int byte);

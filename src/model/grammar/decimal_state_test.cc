@@ -44,11 +44,10 @@ std::string GenerateNumber(const wire::DecimalRange& range, DecimalState state,
 }
 
 // Compares all short texts with `is_valid`, for which a double is exact enough.
-void ExpectShortNumbers(const char* schema, bool is_discrete,
+void ExpectShortNumbers(const char* schema, bool is_integer,
                         const std::function<bool(double)>& is_valid) {
   SCOPED_TRACE(schema);
   static const std::regex prefix(R"(-?((0|[1-9]\d*)(\.|(\.\d+)?(e-?\d?)?))?)");
-  static const std::regex scientific(R"((-?[1-9])(\.\d+)?e.*)");
   const wire::DecimalRange range = CompileRange(schema);
   wire::DecimalRange short_range = range;
   short_range.set_max_digit_count(1);
@@ -58,11 +57,9 @@ void ExpectShortNumbers(const char* schema, bool is_discrete,
         if (!text.empty() && std::isdigit(text.back()) != 0 &&
             is_valid(std::stod(text))) {
           // See the comment of DecimalState.
-          std::smatch parts;
           const bool is_exception =
-              is_discrete && text.find('e') != std::string::npos &&
-              (!std::regex_match(text, parts, scientific) ||
-               (parts[2].matched && is_valid(std::stod(parts[1]))));
+              !is_valid(std::stod(text.substr(0, text.find('e')))) ||
+              (is_integer && text.find('.') != std::string::npos);
           EXPECT_TRUE(is_match || is_exception) << text;
         } else {
           EXPECT_FALSE(is_match) << text;
@@ -95,11 +92,11 @@ TEST(DecimalStateTest, AcceptsExactlyTheValidShortNumbers) {
                               value == std::floor(value);
                      });
   ExpectShortNumbers(R"({"multipleOf": 0.25, "minimum": -1, "maximum": 50})",
-                     true, [](double value) {
+                     false, [](double value) {
                        return value >= -1 && value <= 50 &&
                               std::fmod(value, 0.25) == 0;
                      });
-  ExpectShortNumbers(R"({"const": 0.5})", true,
+  ExpectShortNumbers(R"({"const": 0.5})", false,
                      [](double value) { return value == 0.5; });
 }
 
@@ -125,6 +122,28 @@ TEST(DecimalStateTest, DoesNotForceAnExponentOnAnInvalidInteger) {
   const auto range = CompileRange(R"({"type": "integer", "maximum": 1000})");
   for (const char* text : {"50.5e1", "2.5e1", "0.5e1", "1500e-1"})
     EXPECT_FALSE(MatchesNumber(range, text)) << text;
+}
+
+TEST(DecimalStateTest, MasksDigitsThatOnlyAnExponentMakesValid) {
+  const auto range = CompileRange(R"({"minimum": 0, "maximum": 1})");
+  EXPECT_FALSE(DecimalState().ConsumeByte(range, '7'));
+  EXPECT_FALSE(DecimalState().ConsumeByte(range, '-'));
+  EXPECT_TRUE(MatchesNumber(range, "1e-5"));
+  EXPECT_FALSE(
+      DecimalState().ConsumeByte(CompileRange(R"({"minimum": 1})"), '0'));
+  for (const char* schema :
+       {R"({"type": "number"})", R"({"exclusiveMinimum": 0})"}) {
+    for (const char* text :
+         {"2e-5", "8.125000e+09", "1.25000000000000000000E-01"})
+      EXPECT_TRUE(MatchesNumber(CompileRange(schema), text)) << schema << text;
+  }
+}
+
+TEST(DecimalStateTest, AllowsScientificNotationInAnExtremeRange) {
+  EXPECT_TRUE(MatchesNumber(CompileRange(R"({"minimum": 0, "maximum": 1e-9})"),
+                            "2.5e-10"));
+  EXPECT_TRUE(MatchesNumber(
+      CompileRange(R"({"type": "integer", "minimum": 1e20})"), "6.02e23"));
 }
 
 TEST(DecimalStateTest, SeededNumberEndsWhateverDigitIsPreferred) {

@@ -135,13 +135,14 @@ std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(TokenId token) {
       (first_mask_[token / 64] >> token % 64 & 1) != 0) {
     return {};
   }
+  const std::string_view bytes =
+      token < index_.vocabulary_size() ? index_.GetBytes(token) : "";
   if (!is_in_free_text_ && !is_undecided_) {
     second_mask_ = first_mask_;
-    RemoveFillerTokens(second_mask_);
+    RemoveFillerTokens(bytes, second_mask_);
     return second_mask_;
   }
-  const std::string rest = marker_finder_.CorrectOpening(
-      token < index_.vocabulary_size() ? index_.GetBytes(token) : "");
+  const std::string rest = marker_finder_.CorrectOpening(bytes);
   if (!rest.empty()) {
     second_mask_.assign(index_.GetPlainTokens(0).size(), 0);
     AddPrefixTokens(index_, rest, second_mask_);
@@ -158,18 +159,26 @@ std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(TokenId token) {
   };
   if (token_count_ > 0)
     RemoveTokensIf(second_mask_, continues_marker, second_mask_);
-  content.RemoveFillerTokens(second_mask_);
+  content.RemoveFillerTokens(bytes, second_mask_);
   return second_mask_;
 }
 
 // A model whose own token is masked prefers tokens that postpone the decision,
 // and would repeat them up to their bound. Each kind stays if no other is left.
-void GrammarMatcher::RemoveFillerTokens(TokenMask& mask) const {
+void GrammarMatcher::RemoveFillerTokens(std::string_view masked_bytes,
+                                        TokenMask& mask) const {
   bool is_in_number = false;
+  bool allows_fraction = false;
+  bool is_in_string = false;
   for (const Branch& branch : current_.branches) {
-    if (FindString(branch).second != nullptr) return;
+    if (const auto [node, string] = FindString(branch); string != nullptr) {
+      if (!node->has_automaton()) return;
+      is_in_string = true;
+    }
     const auto* decimal = std::get_if<DecimalState>(&branch.state);
-    is_in_number |= decimal != nullptr && decimal->is_in_significand();
+    if (decimal == nullptr || !decimal->is_in_significand()) continue;
+    is_in_number = true;
+    allows_fraction |= !HasOnlyIntegers(GetNode(branch.node).range());
   }
   const auto remove_tokens = [&](auto predicate) {
     TokenMask rest = mask;
@@ -182,12 +191,17 @@ void GrammarMatcher::RemoveFillerTokens(TokenMask& mask) const {
         rest);
     if (!std::ranges::all_of(rest, std::logical_not())) mask = std::move(rest);
   };
-  remove_tokens([](std::string_view bytes) {
-    return bytes.find_first_not_of(" \t\r\n") == std::string_view::npos ||
+  remove_tokens([&](std::string_view bytes) {
+    return (!is_in_string &&
+            bytes.find_first_not_of(" \t\r\n") == std::string_view::npos) ||
            bytes.find('\\') != std::string_view::npos;
   });
   if (!is_in_number) return;
-  for (const std::string_view first_bytes : {"0", ".123456789", "eE"}) {
+  for (const std::string_view first_bytes : {"eE", "0", ".123456789"}) {
+    // An integer may continue 8.1 billion as 81, but not 19.0 as 190.
+    if (first_bytes[0] == '.' && !allows_fraction &&
+        masked_bytes.starts_with('.'))
+      return;
     remove_tokens([&](std::string_view bytes) {
       return first_bytes.find(bytes[0]) != std::string_view::npos;
     });

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string_view>
 #include <tuple>
 #include <utility>
 #include <variant>
@@ -95,7 +96,7 @@ class GrammarMatcher {
       const Branch& branch) const;
 
   std::span<const uint64_t> ComputeSecondMask(TokenId token);
-  void RemoveFillerTokens(TokenMask& mask) const;
+  void RemoveFillerTokens(std::string_view masked_bytes, TokenMask& mask) const;
   void StartAtNode(int root);
   void ConsumeToken(TokenId token);
   void RemoveUnusedFrames();

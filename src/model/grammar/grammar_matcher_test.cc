@@ -194,7 +194,9 @@ TEST(GrammarMatcherTest, RedrawsATokenThatMisspellsTheOpeningOfACall) {
 TEST(GrammarMatcherTest, SecondDrawDoesNotPostponeTheDecision) {
   const TokenIndex index(MakeTestVocabulary(0));
   ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema(R"({
-      "properties": {"a": {"minimum": 0, "maximum": 1}}, "required": ["a"]})"));
+      "properties": {"a": {"minimum": 0, "maximum": 1}, "b": {"pattern": "^[ 1]a$"},
+                     "c": {"type": "integer", "minimum": 10}},
+      "required": ["a", "b", "c"]})"));
   const auto list_bytes = [&](std::string_view output, char token) {
     GrammarMatcher matcher(grammar, index);
     const auto mask = matcher
@@ -211,8 +213,11 @@ TEST(GrammarMatcherTest, SecondDrawDoesNotPostponeTheDecision) {
   EXPECT_EQ(list_bytes("", '\n'), "");  // The model's own token is kept.
   EXPECT_EQ(list_bytes("", 'x'), "{");
   EXPECT_EQ(list_bytes(R"({")", 'x'), "a");
-  EXPECT_EQ(list_bytes(R"({"a":-0.0)", '5'), ",}");
-  EXPECT_EQ(list_bytes(R"({"a":85)", '}'), "Ee");
+  EXPECT_EQ(list_bytes(R"({"a":1.0)", '5'), ",");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":")", 'x'), " 1");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":3)", '}'), "123456789");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", ','), "}");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '.'), "123456789}");
 }
 
 TEST(GrammarMatcherTest, SearchesALongUsedKeyWithoutRecursion) {

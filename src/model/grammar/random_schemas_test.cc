@@ -216,12 +216,11 @@ class SchemaFuzzer {
     if (value.is_number()) {
       const auto number = value.to_number<double>();
       const std::string spellings[] = {
-          fmt::format("{}", number), fmt::format("{:.3f}", number),
-          fmt::format("{}e+00", number), fmt::format("{:e}", number),
-          fmt::format("{:.20E}", number)};
-      // 2.5e1 is masked where 2 is valid and 2.5 is not.
-      const bool may_be_multiple = std::fmod(number, 0.5) == 0;
-      return spellings[has_set ? 0 : DrawIndex(may_be_multiple ? 3 : 5)];
+          fmt::format("{}", number), fmt::format("{}e+00", number),
+          fmt::format("{:.20f}E-0", number), fmt::format("{:.3f}", number)};
+      // An integer has no point.
+      const bool is_integer = std::fmod(number, 1) == 0;
+      return spellings[has_set ? 0 : DrawIndex(is_integer ? 2 : 4)];
     }
     if (value.is_primitive()) return json::serialize(value);
     std::vector<std::string> parts;

@@ -422,14 +422,19 @@ class SchemaCompiler {
           member.name));
     }
     const json::object& patterns = GetPatternProperties(keywords);
-    const bool is_map = declared_count == 0 &&
-                        (keywords.Find("properties") == nullptr ||
-                         keywords.Find("additionalProperties") != nullptr);
+    // The schema is not in the prompt, so a model that may write any key
+    // replaces the listed ones with its own.
+    const bool is_open = keywords.Find("properties") == nullptr ||
+                         keywords.Find("additionalProperties") != nullptr;
+    const bool allows_other_keys =
+        is_minimal_
+            ? (is_open && declared_count == 0 && patterns.empty()) ||
+                  members.min_count > declared_count + std::ssize(patterns)
+            : is_open || members.min_count > declared_count;
     for (const StringRule& rule : allowed_keys.rules) {
       for (const json::key_value_pair& pattern : patterns)
         RETURN_IF_ERROR(AddUndeclaredKeys(keywords, rule, &pattern, members));
-      if (!is_minimal_ || (is_map && patterns.empty()) ||
-          members.min_count > declared_count + std::ssize(patterns)) {
+      if (allows_other_keys) {
         RETURN_IF_ERROR(AddUndeclaredKeys(keywords, rule, nullptr, members));
       }
     }

@@ -48,9 +48,19 @@ TEST(SchemaCompilerTest, AllowsAnyOrderIfAPropertyIsOptional) {
 
 TEST(SchemaCompilerTest, KeepsTheOrderIfAllPropertiesAreRequired) {
   ExpectLanguage(
-      R"({"properties": {"b": {}, "a": {}}, "required": ["a", "b"]})",
+      R"({"properties": {"b": {}, "a": {}}, "required": ["a", "b"],
+          "additionalProperties": true})",
       {R"({"b":1,"a":2})", R"({"b":1,"a":2,"c":3})"},
       {R"({"a":2,"b":1})", R"({"c":3,"b":1,"a":2})", R"({"b":1,"a":2,"b":1})"});
+}
+
+TEST(SchemaCompilerTest, AllowsUnlistedKeysOnlyIfTheSchemaAsksForThem) {
+  ExpectLanguage(R"({"properties": {"a": {}}})", {"{}", R"({"a":1})"},
+                 {R"({"b":1})", R"({"a":1,"b":1})"});
+  ExpectLanguage(R"({"type": "object", "properties": {}})", {"{}"},
+                 {R"({"a":1})"});
+  ExpectLanguage(R"({"properties": {"a": {}}, "minProperties": 2})",
+                 {R"({"a":1,"b":1})"}, {R"({"a":1})"});
 }
 
 TEST(SchemaCompilerTest, SeededModelWritesOnlyWhatTheSchemaLists) {
@@ -152,8 +162,8 @@ TEST(SchemaCompilerTest, DropsBranchesAndPropertiesWithoutAValue) {
   ExpectLanguage(
       R"({"anyOf": [{"anyOf": [{"not": {}}, {"type": "string"}]}, false, {"type": "null"}]})",
       {R"("a")", "null"}, {"1"});
-  ExpectLanguage(R"({"properties": {"a": {"not": {}}}})", {R"({"b":1})"},
-                 {R"({"a":1})"});
+  ExpectLanguage(R"({"properties": {"a": {"not": {}}, "b": {}}})",
+                 {R"({"b":1})"}, {R"({"a":1})"});
   ExpectSchemaError(R"({"anyOf": [{"not": {}}]})", "anyOf");
 }
 
@@ -192,7 +202,7 @@ TEST(SchemaCompilerTest, AllowsTheWholeOfEachFormat) {
     for (const auto text : invalid)
       EXPECT_FALSE(MatchesText(grammar, fmt::format(R"("{}")", text))) << text;
   };
-  expect_format("date", {"0476-09-04", "1600-02-29", "2004-02-29"},
+  expect_format("date", {"1066-10-14", "1600-02-29", "2004-02-29"},
                 {"1900-02-29", "0000-01-01", "2026-04-31"});
   expect_format("date-time",
                 {"2026-01-02t03:04:05.123456789z", "2016-12-31T23:59:60Z"},
@@ -215,6 +225,19 @@ TEST(SchemaCompilerTest, AllowsTheWholeOfEachFormat) {
                 {"example.com", "http://a b", "http://a/%2", "http://a:b"});
   expect_format("uuid", {"00000000-0000-0000-0000-00000000000A"},
                 {"00000000-0000-0000-0000-00000000000"});
+}
+
+TEST(SchemaCompilerTest, RareStartOfAFormatNeedsAnotherKeyword) {
+  ExpectLanguage(R"({"format": "uri"})", {},
+                 {R"("www.a.org:b")", R"("acme:")"});
+  ExpectLanguage(R"({"format": "uri", "pattern": "^acme:"})", {R"("acme:a")"},
+                 {R"("acme: a")"});
+  ExpectLanguage(R"({"format": "uri", "const": "acme:a"})", {R"("acme:a")"},
+                 {});
+  ExpectLanguage(R"({"format": "date", "pattern": "-"})", {R"("2026-03-05")"},
+                 {R"("0326-05-20")"});
+  ExpectLanguage(R"({"format": "date", "const": "0476-09-04"})",
+                 {R"("0476-09-04")"}, {});
 }
 
 TEST(SchemaCompilerTest, AllowsAnyJsonInAnObjectWithoutProperties) {
@@ -316,8 +339,8 @@ TEST(SchemaCompilerTest, GeneratesExactlyOneBranchOfOneOf) {
 TEST(SchemaCompilerTest, AppliesNumericKeywordsExactly) {
   ExpectLanguage(
       R"({"type": "integer", "minimum": -12, "exclusiveMaximum": 120})",
-      {"-12", "0", "119", "-0", "1.0", "1e2"},
-      {"-13", "120", "007", "1.5", "-"});
+      {"-12", "0", "119", "-0", "1e2"},
+      {"1.0", "-13", "120", "007", "1.5", "-"});
   ExpectLanguage(R"({"exclusiveMinimum": 0, "maximum": 0.3})",
                  {"0.000001", "0.3", "0.30"}, {"0", "0.0", "0.300001", "0."});
   ExpectLanguage(R"({"multipleOf": 0.25, "maximum": 1})", {"-100.75", "1"},
@@ -333,7 +356,7 @@ TEST(SchemaCompilerTest, AppliesNumericKeywordsExactly) {
 TEST(SchemaCompilerTest, FiltersEnumsByTheOtherKeywords) {
   ExpectLanguage(
       R"({"enum": [1, 12, 0.5, "a", null], "type": "number", "maximum": 5})",
-      {"1", "0.5", "1.0", "5e-1"}, {"12", R"("a")", "null"});
+      {"1", "0.5", "1.0", "0.5e0"}, {"12", R"("a")", "null"});
   ExpectLanguage(R"({"enum": ["2026-01-01", "never"], "format": "date"})",
                  {R"("2026-01-01")"}, {R"("never")"});
   ExpectLanguage(R"({"const": {"a": [1, "é"], "b": null}})",

@@ -360,6 +360,10 @@ absl::StatusOr<StringRule> SchemaKeywords::GetStringRule() const {
   if (const json::value* name = Find("format")) {
     const StringFormat& format = *FindStringFormat(name->get_string());
     rule.patterns.push_back(fmt::format("^({})$", format.pattern));
+    if (!format.prefix_pattern.empty() && !HasEnum() &&
+        (!format.is_prefix_only_default || Find("pattern") == nullptr)) {
+      rule.patterns.push_back(fmt::format("^({})", format.prefix_pattern));
+    }
     rule.max_length = std::min(rule.max_length, format.max_length);
   }
   return rule;

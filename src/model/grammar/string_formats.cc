@@ -79,16 +79,26 @@ std::string MakeUriPattern() {
 
 FormatMap MakeFormats() {
   const std::string label = R"([a-zA-Z\d]([a-zA-Z\d-]{0,61}[a-zA-Z\d])?)";
-  return {{"date", {MakeDatePattern()}},
-          {"time", {MakeTimePattern()}},
-          {"date-time", {MakeDatePattern() + "[Tt]" + MakeTimePattern()}},
-          {"duration", {MakeDurationPattern()}},
-          {"email", {MakeEmailPattern()}},
-          {"hostname", {label + R"((\.)" + label + ")*", 253}},
-          {"ipv4", {kIpv4Pattern}},
-          {"ipv6", {MakeIpv6Pattern()}},
-          {"uri", {MakeUriPattern()}},
-          {"uuid", {R"([\da-fA-F]{8}(-[\da-fA-F]{4}){3}-[\da-fA-F]{12})"}}};
+  // Otherwise the month of 03/05/2026 starts the year, and www.a.org a scheme.
+  const std::string year_prefix = "[1-9]";
+  const std::string scheme_prefix =
+      "(https?|wss?|s?ftps?|file|ssh|s3|gs)://|(mailto|tel|urn):";
+  return {
+      {"date", {.pattern = MakeDatePattern(), .prefix_pattern = year_prefix}},
+      {"time", {MakeTimePattern()}},
+      {"date-time",
+       {.pattern = MakeDatePattern() + "[Tt]" + MakeTimePattern(),
+        .prefix_pattern = year_prefix}},
+      {"duration", {MakeDurationPattern()}},
+      {"email", {MakeEmailPattern()}},
+      {"hostname", {label + R"((\.)" + label + ")*", 253}},
+      {"ipv4", {kIpv4Pattern}},
+      {"ipv6", {MakeIpv6Pattern()}},
+      {"uri",
+       {.pattern = MakeUriPattern(),
+        .prefix_pattern = scheme_prefix,
+        .is_prefix_only_default = true}},
+      {"uuid", {R"([\da-fA-F]{8}(-[\da-fA-F]{4}){3}-[\da-fA-F]{12})"}}};
 }
 
 }  // namespace

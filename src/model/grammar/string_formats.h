@@ -12,6 +12,10 @@ namespace moeserve {
 struct StringFormat {
   std::string pattern;  // Without anchors.
   int max_length = OutputBounds::kUnbounded;
+  // Unless empty, the pattern with which a generated value starts. It excludes
+  // rare values whose start a model writes in another notation.
+  std::string prefix_pattern;
+  bool is_prefix_only_default = false;  // The keyword `pattern` replaces it.
 };
 
 // Returns null if the format is unknown.
