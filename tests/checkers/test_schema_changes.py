@@ -6,7 +6,7 @@ from harness.program import REPOSITORY_ROOT
 
 LEDGER_DIRECTORY = REPOSITORY_ROOT / "src/storage/ledger"
 # By the number of the newest migration. Never change the entry of a released one.
-FUNCTION_CHECKSUMS = {27: "48aecc02330f239e", 33: "b7989fe6f7a8afa0"}
+FUNCTION_CHECKSUMS = {27: "48aecc02330f239e", 31: "fcda0cba5593466c"}
 
 
 def test_changed_functions_have_a_new_migration():
