@@ -295,9 +295,10 @@ def test_cached_prefix_needs_an_earlier_request_of_the_tenant_that_paid_for_it(
     assert ("foreign_prefix" in find_violated_rules(history)) != is_excused
 
 
-@pytest.mark.parametrize("deficit, tenant_offset, is_excused", [
-    (0, 0, True), (1, 0, False), (1, 1, True)])
-def test_next_turn_must_not_pay_for_its_history(history, deficit, tenant_offset, is_excused):
+@pytest.mark.parametrize("deficit, tenant_offset, omitted_count, is_excused", [
+    (0, 0, 0, True), (1, 0, 0, False), (1, 1, 0, True), (1, 0, 1, True)])
+def test_next_turn_must_not_pay_for_its_history(history, deficit, tenant_offset, omitted_count,
+                                                is_excused):
     history.record["body"]["prompt"] = [7] * 100
     history_length = 100 + history.row["usage"]["completion_tokens"]
     row = copy.deepcopy(history.row) | {"seed": -1}
@@ -306,7 +307,8 @@ def test_next_turn_must_not_pay_for_its_history(history, deficit, tenant_offset,
     history.run["tenants"][tenant]["rows"].append(row)
     history.requests.append((history.record | {
         "index": -1, "tenant": tenant, "body": {"prompt": [7] * (history_length + 5)},
-        "previous_turn": {"index": history.record["index"], "time": history.log["end_time"] + 1}},
+        "previous_turn": {"index": history.record["index"], "time": history.log["end_time"] + 1,
+                          "token_count": history_length - 100 - omitted_count}},
         history.requests[0][1]))
     assert ("repaid_history" in find_violated_rules(history)) != is_excused
 

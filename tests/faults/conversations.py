@@ -45,7 +45,9 @@ class Conversations:
             tenant = request["tenant"] ^ (generator.random() < FOREIGN_TURN_FRACTION)
             if self._requests[tenant]:
                 previous = generator.choice(self._requests[tenant])
-                prompt = previous["body"]["prompt"] + get_received_tokens(previous) + body["prompt"]
-                request["previous_turn"] = {"index": previous["index"], "time": time.time()}
+                reply = get_received_tokens(previous)
+                prompt = previous["body"]["prompt"] + reply + body["prompt"]
+                request["previous_turn"] = {"index": previous["index"], "time": time.time(),
+                                            "token_count": len(reply)}
                 body["prompt"] = prompt[:CONTEXT_LENGTH - body["max_tokens"]]
         self._requests[request["tenant"]].append(request)

@@ -120,6 +120,7 @@ class NextTurnCheck:
                 continue
             token_count = max([count for count, time in previous.deliveries
                                if time < previous_turn["time"]
+                               and count <= previous_turn["token_count"]
                                and previous.prompt_length + count <= turn.prompt_length], default=0)
             expected_count = previous.prompt_length + token_count - 1
             if token_count and max(cached_count + 1, MIN_CACHED_TOKEN_COUNT) <= expected_count:
