@@ -63,7 +63,7 @@ cores were overloaded. Figures are of the last 20 s. The load now has prompts, o
 | After | 2.9 | 88, 241 ms | 18.0 MB/s |
 | Before | 2.3 | 50, 114 ms | 16.5 MB/s |
 
-**The target of 15% more CPU time is missed**: it is 16 to 32%. A third run after the change was cut off. No run was long enough to expire a row, and `peak` and `multi-turn` were not measured.
+**The target of 15% more CPU time is missed**: it is 16 to 32%. A third run after the change was cut off. No run was long enough to expire a row, and `peak` and `multi-turn` were not measured: an alternated run on an idle machine exceeded its time limit, and gave no figure.
 Most of the increase is the lookup: five index probes in PL/pgSQL for a request, and a statement for every two requests. Its pacing adds up to 36 ms with 36 gateways.
 
 Wrong guesses, all found by load:
