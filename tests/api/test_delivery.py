@@ -24,8 +24,15 @@ def test_a_prompt_is_not_cached_before_its_bill_is_committed(start_cluster):
     usage = other_client.open_stream(BODY | {"max_tokens": 4}).read_to_end().usage
     repeat_usage = other_client.open_stream(BODY | {"max_tokens": 4}).read_to_end().usage
 
-    assert usage["expert_calls"] == count_expert_calls(2049, 0, 4)
+    # The killed gateway's checkpoint may have waited in PostgreSQL's socket.
+    record = other_client.request("POST", f"/v1/requests/{stream.request_id}/cancel").parse_json()
+    is_billed = record["usage"]["expert_calls"] >= count_expert_calls(2049, 0, 1)
+    assert usage["expert_calls"] in (count_expert_calls(2049, 0, 4),
+                                     count_expert_calls(2049, 2048 * is_billed, 4))
     assert repeat_usage["expert_calls"] == count_expert_calls(2049, 2048, 4)
+    wait_until(lambda: any(report["prefilled_tokens_total"] >= 2 * 2048 for report in
+                           cluster.fetch_reports("orchestrator", gateway=1).values()),
+               "the second prefill of the prompt")
 
 
 def test_a_silent_stream_sends_keep_alive_comments(start_cluster):

@@ -43,7 +43,7 @@ def test_turn_after_a_whole_response_is_cached_on_any_gateway(slow_commit_cluste
             [choice] = clients[0].complete(BODY | {"prompt": prompt}).parse_json()["choices"]
 
             next_prompt = prompt + choice["token_ids"] + MESSAGE
-            assert count_cached_tokens(clients[index % 2], next_prompt) == 203
+            assert count_cached_tokens(clients[min(index, 1)], next_prompt) == 203
 
 
 def test_prompt_is_cached_from_the_first_streamed_token(slow_commit_cluster):
@@ -55,7 +55,7 @@ def test_prompt_is_cached_from_the_first_streamed_token(slow_commit_cluster):
             stream = clients[0].open_stream(BODY | {"prompt": prompt, "max_tokens": 3000})
             stream.read_tokens(1)
 
-            assert count_cached_tokens(clients[index % 2], prompt + MESSAGE) == 128
+            assert count_cached_tokens(clients[min(index, 1)], prompt + MESSAGE) == 128
             stream.close()
 
 
