@@ -1,6 +1,6 @@
 # An answer that quoted `<tool_call>` became a call
 
-**Found by** the clients tester, a model, from a lead of the API tester.
+**Found by** the clients tester, a model.
 
 **Symptom.** Asked to summarize a sentence about the tag, Granite called `delete_file`, in 5 of 5 such questions.
 

@@ -33,5 +33,5 @@ An emptied file stays empty until Patroni next writes it, so WAL sizes and timeo
 
 ## Tests and cost
 
-`test_ledger_lost_settings.py` and `AMemberWithAnEmptyStandbyListConfirmsNoCommit`. The tester's script now loses 0 of 876 requests.
+`test_ledger_lost_settings.py` and `AMemberWithAnEmptyStandbyListConfirmsNoCommit`. The same fault now loses 0 of 876 requests.
 Each transaction on a replicated ledger runs one more statement; see [the design](../../design/commit-watermark.md) for the time.

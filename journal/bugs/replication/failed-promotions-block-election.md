@@ -18,7 +18,7 @@ Patroni's tag `nofailover` would also take a member out of the race, but it is i
 
 ## Tests and cost
 
-`test_a_crashed_primary_that_cannot_be_promoted_yields`, the fault `failed_promotion`, and `MemberThatCannotLeadHandsOverItsWal` over the model's states. In the tester's script, a standby leads after 4 s, or up to 16 s on saturated cores, with no reset.
+`test_a_crashed_primary_that_cannot_be_promoted_yields`, the fault `failed_promotion`, and `MemberThatCannotLeadHandsOverItsWal` over the model's states. With the same fault, a standby leads after 4 s, or up to 16 s on saturated cores, with no reset.
 
 Each election takes one more `fsync`. No member is elected while all have under 48 MiB free. Two faults together can still leave no primary until one ends: a lost primary and a completely full
 standby, or a candidate that is lost between its reset and its promotion.

@@ -12,5 +12,5 @@ that a standby passes its own probe. Allocating the 48 MiB would be a stricter p
 
 ## Tests and cost
 
-`test_a_primary_with_a_full_disk_is_replaced`, and the faults `full_disk` and `slow_disk`. In the tester's script, requests succeed again after 18 s. With stalls of 5 s, a standby leads after 17 s.
+`test_a_primary_with_a_full_disk_is_replaced`, and the faults `full_disk` and `slow_disk`. With the same fault, requests succeed again after 18 s. With stalls of 5 s, a standby leads after 17 s.
 Each probe costs a journal commit of the file system. A primary with under 48 MiB is replaced although it could still commit for a while.

@@ -1,6 +1,6 @@
 # Standbys that could not lead logged nothing, and looked healthy
 
-Found by the tester of leads, a model. With an unreadable `ledger-member.json` on both standbys, the primary's loss left no primary for over 60 s, and nothing had warned of that.
+Found by a tester, a model. With an unreadable `ledger-member.json` on both standbys, the primary's loss left no primary for over 60 s, and nothing had warned of that.
 
 ## Cause and fix
 
