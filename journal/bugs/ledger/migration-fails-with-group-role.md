@@ -6,6 +6,9 @@
 
 **Cause.** The migration changes the defaults of the login, and an unprivileged role may change only its own.
 
-**Fix.** That block leaves the role for its three statements. It stores no data, so the released migration was edited.
+**Fix.** The migration script runs that migration as the login, and then resumes the role.
+
+**Failed attempt.** The first fix edited the released migration, which is never allowed. It was reverted before the release, and
+`test_released_migrations_are_unchanged` now detects such an edit.
 
 **Tests.** `test_a_login_that_acts_as_the_owner_migrates_the_ledger`.

@@ -31,6 +31,10 @@ constexpr std::array kFunctionFiles = {
 // the version of the next release to `migrations`.
 constexpr size_t kLastBreakingMigration = 11;
 
+// This migration changes the defaults of the login, which a role that the login
+// acts as may not do. It creates no object, so it runs as the login.
+constexpr size_t kLoginDefaultsMigration = 22;
+
 // The planner settings keep a plan that was cached while a table was empty from
 // scanning it when it is large. The TCP settings end the session of a client
 // that is cut off or does not read, and so release its locks.
@@ -60,6 +64,7 @@ constexpr const char* kMigrationScript = R"(
     LOOP
       DECLARE
         has_migrated boolean := false;
+        active_role text := current_setting('role');
       BEGIN
         SET LOCAL lock_timeout = '1200ms';
         {}
@@ -117,10 +122,14 @@ std::string BuildMigrationScript() {
         INSERT INTO {} VALUES ({}) ON CONFLICT DO NOTHING;
         IF FOUND THEN
           has_migrated := true;
+          {}
           EXECUTE $migration${}$migration$;
+          PERFORM set_config('role', active_role, true);
         END IF;)",
         index < kLastBreakingMigration ? "migrations" : "compatible_migrations",
-        index + 1, kMigrations[index]);
+        index + 1,
+        index + 1 == kLoginDefaultsMigration ? "SET LOCAL ROLE NONE;" : "",
+        kMigrations[index]);
   }
   return fmt::format(kMigrationScript, statements,
                      fmt::join(kFunctionFiles, "\n"));
