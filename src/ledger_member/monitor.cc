@@ -70,11 +70,12 @@ class Monitor {
   }
 
   // Fails if this member must exit, so that the others do not count it as
-  // empty.
+  // empty. Unreadable data can also make Patroni's API fail.
   absl::Status CheckDataAccess() const {
     const State state =
         observer_.GetObservations().Get(config_.name).report.state;
-    return state == State::kEmpty || state == State::kStarting
+    return state == State::kEmpty || state == State::kStarting ||
+                   state == State::kUnreachable
                ? CheckDataIsReadable(config_)
                : absl::OkStatus();
   }
