@@ -190,3 +190,9 @@ I gave that one back with budget left, to keep a run for the fixes, and did not 
 
 - Round trips take 67 to 103 of the 120 ms, so a VM that loses cores fails its streams. Fewer hops need [pairs](worker-pairs.md), which lost under load.
 - Nothing moves a stream, or new connections, off a starved gateway.
+
+## The runs of 0.9.0
+
+### Questions
+
+9. Where does a saturated worker's CPU time go, by function, with the tunnel and a real placement? Do the ledger's lookups of paid prefixes delay first tokens? Twenty workers answer both.
