@@ -12,6 +12,7 @@ from runner.bundle import Bundle, RunnerError
 from runner.host_usage import (WORKER_ROLES, HostUsage, compute_token_budget,
                                describe_distributions, sum_counters, sum_samples)
 from runner.machine_ranking import describe_machine, describe_spread, list_last_machines
+from runner.measurement_check import count_gateway_verdicts, describe_load_host
 from runner.sampler import read_samples
 from runner.time_breakdown import compute_core_percentages, compute_gap_parts
 
@@ -64,7 +65,8 @@ def add_host_usage(bundle: Bundle, sample_files: list[Path], report: Report) -> 
     start_time, window = report["settings"]["start_time"], report["settings"]["window"]
     hosts = bundle.read_hosts()
     samples = [read_samples(path) for path in sample_files]
-    usages = sum_samples(samples, start_time + window["start_s"], start_time + window["end_s"])
+    window_times = start_time + window["start_s"], start_time + window["end_s"]
+    usages = sum_samples(samples, *window_times)
     rates = {name: usage.compute_rates() for name, usage in usages.items()}
     report["hosts"] = rates
     groups: dict[str, dict[str, HostUsage]] = collections.defaultdict(dict)
@@ -73,6 +75,11 @@ def add_host_usage(bundle: Bundle, sample_files: list[Path], report: Report) -> 
     report["host_groups"] = {name: describe_group(groups[name], report["server"])
                              for name in sorted(groups)}
     window_totals = sum_counters(usages)
+    report["gateway_verdicts"] = count_gateway_verdicts(window_totals)
+    load_hosts = (describe_load_host(host_samples, *window_times) for host_samples in samples
+                  if host_samples and host_samples[0]["host"] not in hosts)
+    report["load_hosts"] = sorted(filter(None, load_hosts),
+                                  key=lambda host: -float(host["starved_s"]))
     run_totals = sum_counters(sum_samples(samples, start_time,
                                           start_time + len(report["time_series"])))
     report["counters"] = [{"name": name, "window": window_totals.get(name, 0), "whole_load": total}

@@ -3,6 +3,7 @@
 import collections
 from typing import Any
 
+LEADING_FIELDS = ("passed", "good_fraction", "misses", "gateway_verdicts", "load_hosts")
 JSON_ONLY_FIELDS = ("tenants", "hosts", "errors", "stalls")
 PRINTED_STALL_COUNT = 10
 MIN_PRINTED_RATE = 0.01
@@ -44,7 +45,8 @@ def summarize_seconds(seconds: list[dict[str, Any]]) -> dict[str, Any]:
 
 def format_report(report: dict[str, Any], timeline_step: int) -> str:
     """Each row of the timeline covers timeline_step seconds."""
-    fields = {name: value for name, value in report.items() if name not in JSON_ONLY_FIELDS}
+    fields = {name: report[name] for name in (*LEADING_FIELDS, *report)
+              if name not in JSON_ONLY_FIELDS}
     seconds = fields.pop("time_series")
     fields["timeline"] = [summarize_seconds(seconds[start:start + timeline_step])
                           for start in range(0, len(seconds), timeline_step)]

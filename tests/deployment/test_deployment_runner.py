@@ -126,6 +126,8 @@ def test_load_outlasts_a_silent_gateway_host_and_is_verified_in_the_merge(runner
     assert report["sampled_hosts"] == "4 of 4"
     assert report["hosts"]["10.9.0.2"]["network.eth0.sent_packets"] > 0
     assert min(report["budget_us_per_token"][name] for name in ("attention", "experts")) > 0
+    assert report["gateway_verdicts"]["good"] > 0
+    assert {host["host"] for host in report["load_hosts"]} == {"load-0", "load-1"}
     check_time_breakdown(report)
 
     exit_code, report = runner.merge_load(7, "--skip-verification")
