@@ -16,6 +16,9 @@ TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 3)))
 # Each build ends with a few slow files, so large machines overlap the builds.
 BUILD_PHASE_FLAGS := $(shell [ $(JOBS) -lt 16 ] || \
   echo --jobs 4 JOBS=$$(($(JOBS) / 3)))
+# So do the unit tests, which therefore overlap with the sanitizers' tests.
+UNIT_PHASE_FLAGS := $(shell [ $(JOBS) -lt 16 ] || \
+  echo --jobs 2 --output-sync JOBS=$$(($(JOBS) / 2)) TEST_JOBS=$(TEST_JOBS))
 FUZZ_SECONDS ?= 10
 DATA_DIRECTORY ?= data
 UP_FLAGS ?=
@@ -79,7 +82,8 @@ test: packages-build packages-run packages-test packages-lint packages-sanitizer
 	$(MAKE) $(BUILD_PHASE_FLAGS) lint build-tests build-asan build-tsan \
 	  $(PREVIOUS_BINARY) $(if $(PYTHON_SDK_TEST),build/python-sdk/installed) \
 	  tests/node/node_modules
-	$(MAKE) test-unit test-cluster $(PYTHON_SDK_TEST) test-sanitizers fuzz
+	$(MAKE) $(UNIT_PHASE_FLAGS) test-unit test-sanitizers
+	$(MAKE) test-cluster $(PYTHON_SDK_TEST) fuzz
 
 test-unit: packages-run build-tests
 	$(CTEST) --test-dir build
