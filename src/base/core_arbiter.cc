@@ -76,12 +76,19 @@ void WakeWorker(CoreTable::Core& core, int member_index) {
           GetFutexBit(member_index));
 }
 
+CoreTable::MemberMask GetMemberBit(int member_index) {
+  return CoreTable::MemberMask{1} << member_index;
+}
+
 // Returns false if the owner of `core` is no longer `owner`.
 bool TransferCore(CoreTable::Core& core, CoreTable::Owner owner,
                   uint8_t member_index) {
   if (!core.owner.compare_exchange_strong(
           owner, {CoreTable::CoreState::kPolling, member_index}))
     return false;
+  // Cleared here, so that a stopped member gets the core only once.
+  if (core.preempted_members != 0)
+    core.preempted_members &= ~GetMemberBit(member_index);
   WakeWorker(core, member_index);
   return true;
 }
@@ -200,6 +207,34 @@ bool CoreArbiter::WaitForCore(int worker_index) {
   return has_waited;
 }
 
+bool CoreArbiter::IsUrgentTaskUnclaimed(int worker_index) const {
+  return ready_times_.urgent.load() == TimePoint::min() ||
+         FindOtherUrgentMember(workers_[worker_index]);
+}
+
+void CoreArbiter::PassCoreToUrgentTask(int worker_index) {
+  Worker& worker = workers_[worker_index];
+  CoreTable::Core& core = worker.core;
+  const std::optional<uint8_t> member_index = FindOtherUrgentMember(worker);
+  const Owner computing = MakeOwner(CoreState::kComputing);
+  if (!member_index || core.owner.load() != computing) return;
+  const CoreTable::MemberMask own_bit = GetMemberBit(table_->member_index());
+  core.preempted_members |= own_bit;
+  const bool is_passed = TransferCore(core, computing, *member_index);
+  const TimePoint deadline = Clock::now() + kOwnerTimeout;
+  while (is_passed && !is_stopping_) {
+    const uint32_t wake_count = GetFutex(core, table_->member_index());
+    if (Owner owner = core.owner;
+        (owner == MakeOwner(CoreState::kPolling) || owner == Owner{}) &&
+        core.owner.compare_exchange_strong(owner, computing)) {
+      break;
+    }
+    // The task then ends without the core, and WaitForCore() takes that.
+    if (!Sleep(worker, wake_count, deadline)) break;
+  }
+  core.preempted_members &= ~own_bit;
+}
+
 void CoreArbiter::FinishTask(Worker& worker, TimePoint now) {
   const auto start_time = std::exchange(worker.task_start_time, std::nullopt);
   if (!start_time) return;
@@ -218,25 +253,47 @@ void CoreArbiter::FinishTask(Worker& worker, TimePoint now) {
 }
 
 CoreTable::MemberMask CoreArbiter::GetOtherMembers(const Worker& worker) const {
-  return worker.core.members &
-         ~(CoreTable::MemberMask{1} << table_->member_index());
+  return worker.core.members & ~GetMemberBit(table_->member_index());
+}
+
+template <typename Predicate>
+std::optional<uint8_t> CoreArbiter::FindMember(CoreTable::MemberMask members,
+                                               Predicate predicate) const {
+  const uint8_t own_index = table_->member_index();
+  for (members = std::rotr(members, own_index); members != 0;
+       members &= members - 1) {
+    const int index =
+        (own_index + std::countr_zero(members)) % CoreTable::kMaxMemberCount;
+    if (predicate(index)) return index;
+  }
+  return std::nullopt;
+}
+
+std::optional<uint8_t> CoreArbiter::FindOtherUrgentMember(
+    const Worker& worker) const {
+  return FindMember(GetOtherMembers(worker), [this](int index) {
+    return table_->GetMember(index).ready_times.urgent.load() ==
+           TimePoint::min();
+  });
 }
 
 std::optional<uint8_t> CoreArbiter::ChooseMember(const Worker& worker,
                                                  TimePoint now) const {
   const uint8_t own_index = table_->member_index();
+  const CoreTable::MemberMask other_members = GetOtherMembers(worker);
   for (const Priority priority : kPriorities) {
+    // A preempted task continues before another background task starts.
+    if (const auto preempted = other_members & worker.core.preempted_members;
+        priority == Priority::kBackground && preempted != 0) {
+      return std::countr_zero(preempted);
+    }
     const bool is_ready = ready_times_[priority].load() <= now;
     if (is_ready && now - worker.acquisition_time.load() < kCoreQuantum)
       return own_index;
-    // Round robin, from the member after this one.
-    for (auto members = std::rotr(GetOtherMembers(worker), own_index);
-         members != 0; members &= members - 1) {
-      const int index =
-          (own_index + std::countr_zero(members)) % CoreTable::kMaxMemberCount;
-      if (table_->GetMember(index).ready_times[priority].load() <= now)
-        return index;
-    }
+    const auto member_index = FindMember(other_members, [&](int index) {
+      return table_->GetMember(index).ready_times[priority].load() <= now;
+    });
+    if (member_index) return member_index;
     if (is_ready) return own_index;
   }
   return std::nullopt;
@@ -265,13 +322,8 @@ bool CoreArbiter::SleepOrTakeCore(Worker& worker, uint32_t wake_count,
   const bool has_timeout =
       is_pinned_ && (GetReadyPriority(now) ||
                      now - submission_time_.load() < kPoolIdleTimeout);
-  const Duration deadline = (now + kOwnerTimeout).time_since_epoch();
-  const timespec timeout = {deadline / 1s, (deadline % 1s).count()};
-  const bool is_timed_out =
-      syscall(SYS_futex, &GetFutex(worker.core, table_->member_index()),
-              FUTEX_WAIT_BITSET, wake_count, has_timeout ? &timeout : nullptr,
-              nullptr, GetFutexBit(table_->member_index())) != 0 &&
-      errno == ETIMEDOUT;
+  const bool is_timed_out = !Sleep(
+      worker, wake_count, has_timeout ? now + kOwnerTimeout : TimePoint::max());
   const TimePoint wake_time = worker.acquisition_time = Clock::now();
   if (!is_timed_out || !GetReadyPriority(wake_time)) return false;
   Owner owner = worker.core.owner;
@@ -284,6 +336,17 @@ bool CoreArbiter::SleepOrTakeCore(Worker& worker, uint32_t wake_count,
   table_->ClearReadyTimes(owner.member_index);
   return worker.core.owner.compare_exchange_strong(
       owner, MakeOwner(CoreState::kComputing));
+}
+
+bool CoreArbiter::Sleep(Worker& worker, uint32_t wake_count,
+                        TimePoint deadline) const {
+  const Duration time = deadline.time_since_epoch();
+  const timespec timeout = {time / 1s, (time % 1s).count()};
+  return syscall(SYS_futex, &GetFutex(worker.core, table_->member_index()),
+                 FUTEX_WAIT_BITSET, wake_count,
+                 deadline == TimePoint::max() ? nullptr : &timeout, nullptr,
+                 GetFutexBit(table_->member_index())) == 0 ||
+         errno != ETIMEDOUT;
 }
 
 void CoreArbiter::YieldCore(Worker& worker, TimePoint now) {

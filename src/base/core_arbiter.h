@@ -15,9 +15,9 @@ namespace moeserve {
 
 // Decides when each worker of a pool computes, polls and sleeps. Of the workers
 // that the pools of a machine have on one core, only the core's owner is awake.
-// Between tasks it passes the core to the pool with the most urgent task. See
-// journal/design/core-arbitration.md. Thread-safe, with one thread per
-// `worker_index`.
+// Between tasks, and when a background task is preempted, it passes the core to
+// the pool with the most urgent task. See journal/design/core-arbitration.md.
+// Thread-safe, with one thread per `worker_index`.
 class CoreArbiter {
  public:
   explicit CoreArbiter(const ThreadOptions& options);
@@ -42,6 +42,15 @@ class CoreArbiter {
   // Blocks until the worker owns its core and should start a task, or until the
   // pool is stopping. Returns whether it had to wait.
   bool WaitForCore(int worker_index);
+
+  // Returns whether a pool on the worker's core has an urgent task that no
+  // thread has claimed.
+  bool IsUrgentTaskUnclaimed(int worker_index) const;
+
+  // Call it in a background task. If another pool has an unclaimed urgent task,
+  // passes the worker's core to that pool, and blocks until the core returns or
+  // for at most the owner timeout.
+  void PassCoreToUrgentTask(int worker_index);
 
   // From BeginStop(), WaitForCore() does not block. Call EndStop() when the
   // workers' threads have ended.
@@ -94,11 +103,18 @@ class CoreArbiter {
   // Returns the member that should run a task on the worker's core, if any.
   std::optional<uint8_t> ChooseMember(const Worker& worker,
                                       TimePoint now) const;
+  // Returns the first of `members` after this one for which `predicate` holds.
+  template <typename Predicate>
+  std::optional<uint8_t> FindMember(CoreTable::MemberMask members,
+                                    Predicate predicate) const;
+  std::optional<uint8_t> FindOtherUrgentMember(const Worker& worker) const;
   void FinishTask(Worker& worker, TimePoint now);
   void PollOrReleaseCore(Worker& worker, Owner owner, TimePoint now);
   // Sleeps unless the worker's futex differs from `wake_count`. Returns true if
   // it has taken the core after a timeout.
   bool SleepOrTakeCore(Worker& worker, uint32_t wake_count, TimePoint now);
+  // Returns false at `deadline`, which can be TimePoint::max().
+  bool Sleep(Worker& worker, uint32_t wake_count, TimePoint deadline) const;
   void WakeAllWorkers();
   static void YieldCore(Worker& worker, TimePoint now);
 

@@ -49,6 +49,49 @@ TEST_F(CoreArbiterTest, UrgentTaskPrecedesBackgroundTasksOfOtherPool) {
   EXPECT_LT(count_at_urgent_task, 50);
 }
 
+// The other member never returns the core, so the task ends after the timeout.
+TEST_F(CoreArbiterTest, BackgroundTaskPassesCoreToUrgentTaskOfOtherPool) {
+  const auto other =
+      *CoreTable::Join(one_core_.core_table_path, one_core_.cores);
+  const CoreTable::Core& core = other->GetCore(*one_core_.cores.begin());
+  auto& ready_times = other->GetMember(other->member_index()).ready_times;
+  std::vector<bool> is_passed;
+  std::promise<void> finished;
+  TaskPool pool(one_core_, "test");
+  const auto run_task = [&](int /*task_index*/) {
+    for (const Priority priority : {Priority::kBackground, Priority::kUrgent}) {
+      ready_times[priority] = TimePoint::min();
+      TaskPool::YieldToUrgentTasks();
+      is_passed.push_back(core.owner.load().member_index ==
+                          other->member_index());
+    }
+    finished.set_value();
+  };
+
+  pool.Submit({1, run_task, {}, Priority::kBackground});
+  finished.get_future().wait();
+
+  EXPECT_THAT(is_passed, ::testing::ElementsAre(false, true));
+}
+
+TEST_F(CoreArbiterTest, OffersCoreToPreemptedTaskBeforeOwnBackgroundTask) {
+  const auto other =
+      *CoreTable::Join(one_core_.core_table_path, one_core_.cores);
+  CoreTable::Core& core = other->GetCore(*one_core_.cores.begin());
+  std::promise<uint64_t> preempted_members;
+  TaskPool pool(one_core_, "test");
+  core.preempted_members = 1 << other->member_index();
+
+  pool.Submit(
+      {1,
+       [&](int) { preempted_members.set_value(core.preempted_members); },
+       {},
+       Priority::kBackground});
+
+  // Only a transfer to the member clears its bit.
+  EXPECT_EQ(preempted_members.get_future().get(), 0);
+}
+
 // A futex bitset has 32 bits, so it cannot distinguish members 0 and 32.
 TEST_F(CoreArbiterTest, JobsOfOtherPoolsDoNotWakeIdleWorker) {
   constexpr int kJobCount = 20;

@@ -92,6 +92,7 @@ void CoreTable::RemoveMember(int member_index) {
   ClearReadyTimes(member_index);
   for (Core& core : memory_->cores) {
     core.members &= other_members;
+    core.preempted_members &= other_members;
     if (Owner owner = core.owner; owner.member_index == member_index)
       core.owner.compare_exchange_strong(owner, {});
   }

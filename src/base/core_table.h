@@ -47,6 +47,8 @@ class CoreTable {
         wake_counts;
     std::atomic<MemberMask> members;  // Those with a worker on the core.
     std::atomic<Duration> poll_budget;
+    // Those whose worker has passed the core on in a background task.
+    std::atomic<MemberMask> preempted_members;
   };
 
   struct alignas(64) Member {
@@ -78,7 +80,7 @@ class CoreTable {
   uint8_t member_index() const { return member_index_; }
 
  private:
-  // All zeros is the initial state. A new layout needs a new default path.
+  // All zeros is the initial state. Moving a field needs a new default path.
   struct Memory {
     std::atomic<MemberMask> joined_members;
     std::array<Member, kMaxMemberCount> members;

@@ -25,6 +25,8 @@ struct TaskProgress {
   std::atomic<TaskState> state;
   // When the first run became repeatable; max() once there is a second.
   std::atomic<TimePoint> start_time;
+  // When the first run last continued after a preemption; max() during one.
+  std::atomic<TimePoint> resume_time;
 };
 
 namespace {
@@ -55,6 +57,7 @@ struct RunningTask {
   Duration wait_time{};
 };
 thread_local RunningTask* running_task = nullptr;
+thread_local std::optional<int> current_worker_index;
 // The pool whose event loop this worker is polling.
 thread_local const TaskPool* standby_pool = nullptr;
 
@@ -79,8 +82,10 @@ struct TaskPool::QueuedJob {
     // If most tasks are slow, the cause is not one core.
     const bool is_half_finished = finished_task_count >= job.task_count / 2;
     for (int index = 0; is_half_finished && index < job.task_count; ++index) {
-      if (task_progress[index].state == TaskState::kRepeatable)
-        next = std::min(next, {task_progress[index].start_time.load(), index});
+      const auto& [state, start_time, resume_time] = task_progress[index];
+      if (state != TaskState::kRepeatable) continue;
+      next = std::min(next,
+                      {std::max(start_time.load(), resume_time.load()), index});
     }
     next.first +=
         kMinOverdueTime +
@@ -233,13 +238,34 @@ void TaskPool::WaitUntil(absl::FunctionRef<bool()> is_finished) {
   }
 }
 
+void TaskPool::YieldToUrgentTasks() {
+  if (!IsInBackgroundTask() || !current_worker_index) return;
+  RunningTask& task = *running_task;
+  CoreArbiter& arbiter = task.pool.arbiter();
+  if (!arbiter.IsUrgentTaskUnclaimed(*current_worker_index)) return;
+  const TimePoint start_time = Clock::now();
+  TaskProgress* const progress = task.is_repeated ? nullptr : task.progress;
+  if (progress != nullptr) progress->resume_time = TimePoint::max();
+  arbiter.PassCoreToUrgentTask(*current_worker_index);
+  while (task.pool.TryRunTask(Priority::kUrgent, /*may_block=*/true)) {
+  }
+  const TimePoint now = Clock::now();
+  if (progress != nullptr) progress->resume_time = now;
+  task.wait_time += now - start_time;
+}
+
+bool TaskPool::IsInBackgroundTask() {
+  return running_task != nullptr &&
+         running_task->priority == Priority::kBackground;
+}
+
 bool TaskPool::RunRepeatable(absl::FunctionRef<void()> compute) {
   RunningTask* const task = running_task;
   if (task == nullptr || task->progress == nullptr) {
     compute();
     return true;
   }
-  auto& [state, start_time] = *task->progress;
+  auto& [state, start_time, resume_time] = *task->progress;
   if (!task->is_repeated)
     start_time.store(Clock::now(), std::memory_order_relaxed);
   state.store(TaskState::kRepeatable, std::memory_order_release);
@@ -255,6 +281,7 @@ bool TaskPool::IsRepeatedRun() {
 
 void TaskPool::RunWorker(int worker_index) {
   arbiter_->ConfigureThread(worker_index);
+  current_worker_index = worker_index;
   std::shared_ptr<QueuedJob> job;  // Kept, so that most tasks need no lock.
   while (true) {
     const bool has_waited = arbiter_->WaitForCore(worker_index);

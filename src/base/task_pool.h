@@ -55,6 +55,17 @@ class TaskPool final : public Executor {
   // Must precede the task's RunRepeatable().
   static void WaitUntil(absl::FunctionRef<bool()> is_finished);
 
+  // A preemption point, for a long task to call every 10 to 20 us. In a
+  // worker's background task, it runs this pool's urgent tasks on the calling
+  // thread, and lends the core to those of other pools. So the thread_local
+  // state that the caller is using must not be that of an urgent task. It costs
+  // a few loads otherwise. See journal/design/preemption.md.
+  static void YieldToUrgentTasks();
+
+  // Returns whether the calling thread is in a background task, and not in an
+  // urgent task that has preempted it.
+  static bool IsInBackgroundTask();
+
   // Runs `compute`, which must read only immutable data and write only memory
   // of this run. If its thread is descheduled, another runs the task again.
   // Returns true in exactly one of the runs, and the other must then access no

@@ -77,6 +77,42 @@ TEST(TaskPoolTest, UrgentJobInterruptsBackgroundTask) {
   EXPECT_TRUE(finished.get_future().get());
 }
 
+TEST(TaskPoolTest, PreemptsOnlyBackgroundTaskAndExcludesPauseFromItsTime) {
+  constexpr Duration kUrgentTime = std::chrono::milliseconds(5);
+  for (const Priority priority : kPriorities) {
+    std::vector<std::string> events;
+    const auto record_event = [&](const std::string& name) {
+      events.push_back(name + (TaskPool::IsInBackgroundTask() ? "*" : ""));
+    };
+    Duration task_time{};
+    Duration elapsed_time{};
+    TaskPool pool(1, "test");
+    const auto run_task = [&](int /*task_index*/) {
+      pool.Submit({1, [&](int) {
+                     record_event("second");
+                     std::this_thread::sleep_for(kUrgentTime);
+                   }});
+      TaskPool::YieldToUrgentTasks();
+      record_event("first");
+    };
+    const TimePoint start_time = Clock::now();
+    const auto on_complete = [&](Duration time) {
+      task_time = time;
+      elapsed_time = Clock::now() - start_time;
+    };
+
+    pool.Submit({1, run_task, on_complete, priority});
+    pool.Drain();
+
+    if (priority == Priority::kUrgent) {
+      EXPECT_THAT(events, ::testing::ElementsAre("first", "second"));
+    } else {
+      EXPECT_THAT(events, ::testing::ElementsAre("second", "first*"));
+      EXPECT_LE(task_time, elapsed_time - kUrgentTime);
+    }
+  }
+}
+
 TEST(TaskPoolTest, CallerRunsUrgentTasksFirst) {
   std::vector<int> order;
   TaskPool pool(0, "test");
