@@ -17,6 +17,9 @@ namespace {
 using boost::asio::ip::tcp;
 
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(100);
+// In one turn of the event loop. A busy loop has few turns, so one connection
+// for each would leave the others in the kernel's queue for seconds.
+constexpr Duration kAcceptTimeSlice = std::chrono::milliseconds(5);
 // The kernel lowers this to net.core.somaxconn.
 constexpr int kBacklog = 65535;
 // Above a client's round trip, and below the 1 s after which it repeats a SYN.
@@ -86,7 +89,8 @@ Listener::Listener(tcp::acceptor acceptor, AcceptHandler on_accept)
 
 absl::Status Listener::Start() {
   boost::system::error_code error;
-  acceptor_.listen(kBacklog, error);
+  acceptor_.non_blocking(true, error);
+  if (!error) acceptor_.listen(kBacklog, error);
   if (error) {
     return MakeListenError(
         {acceptor_.local_endpoint().address().to_string(), GetPort()}, error);
@@ -106,13 +110,17 @@ void Listener::StartClose() {
 }
 
 void Listener::FinishClose() {
+  AcceptQueued(TimePoint::max());
+  boost::system::error_code ignored_error;
+  acceptor_.close(ignored_error);
+}
+
+void Listener::AcceptQueued(TimePoint deadline) {
   boost::system::error_code error;
-  acceptor_.non_blocking(true, error);
-  while (!error) {
+  while (!error && Clock::now() < deadline) {
     tcp::socket socket = acceptor_.accept(error);
     if (!error) HandleConnection(std::move(socket));
   }
-  acceptor_.close(error);
 }
 
 void Listener::HandleConnection(tcp::socket socket) {
@@ -127,7 +135,11 @@ void Listener::AcceptNext() {
                                      tcp::socket socket) {
         const std::shared_ptr<Listener> self = weak_self.lock();
         if (!self) return;
-        if (!error) self->HandleConnection(std::move(socket));
+        if (!error) {
+          const TimePoint deadline = Clock::now() + kAcceptTimeSlice;
+          self->HandleConnection(std::move(socket));
+          self->AcceptQueued(deadline);
+        }
         if (!self->is_open()) return;
         if (!error) return self->AcceptNext();
         spdlog::warn("cannot accept a connection: {}", error.message());

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/clock.h"
 #include "net/rpc/endpoint.h"
 
 namespace moeserve {
@@ -64,6 +65,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
 
  private:
   void AcceptNext();
+  // Accepts connections until none is queued, an accept fails or `deadline`.
+  void AcceptQueued(TimePoint deadline);
   void HandleConnection(boost::asio::ip::tcp::socket socket);
   void FinishClose();
 

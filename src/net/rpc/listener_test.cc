@@ -36,6 +36,27 @@ TEST(ListenerTest, AcceptedSocketInheritsOptions) {
   }
 }
 
+TEST(ListenerTest, AcceptsSeveralConnectionsInOneHandler) {
+  constexpr int kClientCount = 100;
+  boost::asio::io_context event_loop;
+  int accepted_count = 0;
+  const auto listener =
+      Listener::Listen(event_loop, {"127.0.0.1", 0}, [&](auto /*socket*/) {
+        ++accepted_count;
+      }).value();
+  std::deque<boost::asio::ip::tcp::socket> clients;
+  for (int i = 0; i < kClientCount; ++i) {
+    clients.emplace_back(event_loop)
+        .connect(
+            {boost::asio::ip::address_v4::loopback(), listener->GetPort()});
+  }
+
+  int handler_count = 0;
+  while (accepted_count < kClientCount) handler_count += event_loop.run_one();
+
+  EXPECT_LT(handler_count, kClientCount / 2);
+}
+
 constexpr int kClientsPerPhase = 20;
 
 class SharedPortTest : public testing::Test {
