@@ -26,6 +26,9 @@ constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(20);
 // After this, an unhealthy gateway opens the shared port too, so that clients
 // get an explicit error and /admin/status during an outage.
 constexpr Duration kReadinessTimeout = std::chrono::seconds(5);
+// Leaving the shared port delays some connections by 1 s, which a shorter
+// starvation does not repay.
+constexpr Duration kSheddingDelay = std::chrono::seconds(2);
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
 // The OpenAI SDKs reuse a connection that has been idle for up to 5 s.
 constexpr Duration kDrainIdleTimeout = std::chrono::seconds(6);
@@ -85,7 +88,12 @@ Gateway::Gateway(NodeRuntime& runtime, GatewayOptions options)
       worker_(runtime.event_loop()),
       gauge_timer_(
           runtime.event_loop(), kGaugeUpdateInterval,
-          [this] { UpdateGauges(); }, PeriodicTimer::Phase::kAligned) {}
+          [this] {
+            UpdateLagTimer();
+            UpdateShedding();
+            UpdateGauges();
+          },
+          PeriodicTimer::Phase::kAligned) {}
 
 absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
                                             const Tokenizer& tokenizer) {
@@ -213,6 +221,7 @@ absl::Status Gateway::StartListening() {
       std::bind_front(&Ledger::ServeRelayedCall, ledger_.get()));
   peer_address_ = runtime_.GetAdvertisedAddress(peers_->GetPort());
   gossip_.emplace(*peers_, quotas_, peer_address_);
+  capacity_gossip_.emplace(*peers_, peer_address_);
   address_ = runtime_.GetAdvertisedAddress(GetPort());
   agent_.emplace(
       runtime_,
@@ -293,6 +302,72 @@ void Gateway::UpdateGauges() {
   metrics_.connections.Set(server_->connection_count());
   metrics_.buffered_bytes.Set(server_->buffered_byte_count());
   metrics_.health.Set(CheckHealth() ? 0 : 1);
+  metrics_.starvation.Set(context_->is_starved ? 1 : 0);
+}
+
+void Gateway::UpdateLagTimer() {
+  if (!context_->is_starved &&
+      responders_->size() < StarvationDetector::kMinStreamCount) {
+    return lag_timer_.reset();
+  }
+  if (lag_timer_) return;
+  lag_timer_.emplace(
+      runtime_.event_loop(), StarvationDetector::kProbeInterval,
+      [this, detector = StarvationDetector(), time = Clock::now()]() mutable {
+        const TimePoint now = Clock::now();
+        detector.RecordLag(
+            now - std::exchange(time, now) - StarvationDetector::kProbeInterval,
+            now);
+        if (detector.is_starved() == context_->is_starved) return;
+        context_->is_starved = detector.is_starved();
+        spdlog::info(
+            "{} with {} streams",
+            context_->is_starved ? "starved of CPU time" : "no longer starved",
+            responders_->size());
+        starvation_start_time_ = now;
+        ReportCapacity();
+      });
+}
+
+void Gateway::ReportCapacity() {
+  capacity_gossip_->SetState(
+      /*is_healthy=*/!drain_timer_ && !CheckDependencies() &&
+          IsSharedPortReady(),
+      context_->is_starved);
+}
+
+void Gateway::UpdateShedding() {
+  ReportCapacity();
+  if (drain_timer_ || readiness_timer_) return;
+  const TimePoint now = Clock::now();
+  const bool should_shed = now >= starvation_start_time_ + kSheddingDelay &&
+                           capacity_gossip_->CanShedLoad();
+  if (should_shed != shedding_start_time_.has_value()) {
+    spdlog::info(should_shed ? "leaving new connections to other gateways"
+                             : "taking new connections again");
+    shedding_start_time_ = should_shed ? std::optional(now) : std::nullopt;
+    server_->SetKeepAliveAllowed(!should_shed);
+  }
+  if (!shared_listener_) return;
+  if (!should_shed) {
+    if (!shared_listener_->is_open()) RejoinSharedPort();
+  } else if (now >= *shedding_start_time_ + options_.min_drain_time) {
+    shared_listener_->StartClose();
+  }
+}
+
+void Gateway::RejoinSharedPort() {
+  const absl::StatusOr<std::shared_ptr<Listener>> listener =
+      server_->BindSharedPort(runtime_.event_loop(), options_.shared_listen);
+  const absl::Status status =
+      listener.ok() ? (*listener)->Start() : listener.status();
+  if (!status.ok()) return spdlog::error("{}", std::string(status.message()));
+  shared_listener_ = *listener;
+}
+
+bool Gateway::IsSharedPortReady() const {
+  return !readiness_timer_ &&
+         (!shared_listener_ || shared_listener_->is_open());
 }
 
 std::optional<ApiError> Gateway::CheckAvailability(TenantId tenant_id) const {
@@ -331,7 +406,11 @@ std::optional<ApiError> Gateway::CheckDependencies() const {
 std::optional<ApiError> Gateway::CheckHealth() const {
   if (drain_timer_) return MakeDrainError();
   if (auto error = CheckDependencies()) return error;
-  if (!readiness_timer_) return std::nullopt;
+  if (shedding_start_time_) {
+    return MakeUnavailableError(
+        "overloaded", "the gateway lacks CPU time, and others have capacity");
+  }
+  if (IsSharedPortReady()) return std::nullopt;
   return MakeUnavailableError("unavailable", "the shared port is not open yet");
 }
 
@@ -340,7 +419,7 @@ void Gateway::StartDrain() {
   const TimePoint now = Clock::now();
   drain_deadline_ = now + options_.drain_timeout;
   readiness_timer_.reset();
-  server_->StartDrain();
+  server_->SetKeepAliveAllowed(false);
   agent_->StartDrain(options_.drain_timeout, [] {});
   drain_timer_.emplace(runtime_.event_loop(), kDrainPollInterval,
                        [this, now] { ContinueDrain(now); });

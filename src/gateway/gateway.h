@@ -7,10 +7,12 @@
 #include <optional>
 #include <string>
 
+#include "gateway/capacity_gossip.h"
 #include "gateway/generation_endpoints.h"
 #include "gateway/ledger_relay.h"
 #include "gateway/quota/quota_gossip.h"
 #include "gateway/spool_replicator.h"
+#include "gateway/starvation_detector.h"
 #include "net/http/http_server.h"
 #include "net/node/node_runtime.h"
 #include "protocol/cluster/cluster_agent.h"
@@ -75,6 +77,13 @@ class Gateway {
   void HandleTable(const wire::ClusterTable& table);
   void UpdateQuotaLimits();
   void UpdateGauges();
+  // Runs the lag timer while the gateway has many streams or is starved.
+  void UpdateLagTimer();
+  void ReportCapacity();
+  // Starts or stops sending new connections to other gateways.
+  void UpdateShedding();
+  void RejoinSharedPort();
+  bool IsSharedPortReady() const;  // True without a shared port.
   std::optional<ApiError> CheckAvailability(TenantId tenant_id) const;
   std::optional<ApiError> CheckDependencies() const;
   std::optional<ApiError> CheckHealth() const;
@@ -97,6 +106,10 @@ class Gateway {
   std::optional<Router> router_;
   std::unique_ptr<PeerMesh> peers_;
   std::optional<QuotaGossip> gossip_;
+  std::optional<CapacityGossip> capacity_gossip_;
+  std::optional<PeriodicTimer> lag_timer_;
+  TimePoint starvation_start_time_;
+  std::optional<TimePoint> shedding_start_time_;  // Set while shedding.
   std::optional<LedgerRelay> ledger_relay_;
   std::optional<SpoolReplicator> spool_replicator_;
   std::string address_;

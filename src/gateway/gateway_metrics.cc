@@ -25,6 +25,8 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
                               "Incomplete requests and unsent responses.")),
       health(AddGauge(registry, "gateway_healthy",
                       "1 if GET /health returns 200, otherwise 0.")),
+      starvation(AddGauge(registry, "gateway_starved",
+                          "1 while the gateway lacks CPU time, otherwise 0.")),
       certificate_expiry_time(AddGauge(
           registry, "gateway_certificate_expiry_timestamp_seconds",
           "When the endpoint's certificate expires, or 0 without TLS.")),

@@ -39,6 +39,7 @@ class GatewayMetrics {
   prometheus::Gauge& connections;
   prometheus::Gauge& buffered_bytes;
   prometheus::Gauge& health;
+  prometheus::Gauge& starvation;
   prometheus::Gauge& certificate_expiry_time;
   prometheus::Counter& accepted_requests;
   prometheus::Counter& resumed_requests;

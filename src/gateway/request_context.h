@@ -35,6 +35,8 @@ struct RequestContext {
   BodyBudget body_budget = BodyBudget(HttpLimits().max_buffered_bytes);
   // For requests without a `seed`.
   std::function<uint64_t()> draw_seed = GenerateRandomUint64;
+  // While set, streams send their tokens in fewer writes.
+  bool is_starved = false;
   // The receivers of the ledger's notices, by request id and epoch.
   absl::flat_hash_map<std::pair<std::string, int>, RequestRunner*> owners;
   // By tenant, the superseded connections that need no stream slot.

@@ -18,6 +18,8 @@ class RequestLatency {
     mean_gap_limit_ = mean_gap_limit;
   }
 
+  Duration mean_gap_limit() const { return mean_gap_limit_; }
+
   // `delay` counts from the arrival or from the previous token.
   void RecordToken(bool is_first, Duration delay);
   // The same for a token that has not arrived. It is no part of the mean gap.

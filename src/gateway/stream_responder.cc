@@ -17,6 +17,12 @@ constexpr size_t kMaxUnsentTokenCount = 128;
 // Keeps a backlog from blocking the event loop. After a failover of the ledger,
 // hundreds of streams have one, and start in the same handler.
 constexpr int kMaxWritesPerTurn = 4;
+// A starved gateway defers a token that follows a write within the first
+// percentage of the gap limit, and sends it with a later one, or at the second.
+constexpr int kMinWriteIntervalPercent = 120;
+constexpr int kMaxWriteIntervalPercent = 170;
+// Replaces a larger or unknown gap limit, to stay far below kMaxTokenGap.
+constexpr Duration kMaxDeferralGapLimit = std::chrono::milliseconds(125);
 // Lets a client detect a lost machine with a short read timeout.
 constexpr Duration kKeepAliveInterval = std::chrono::seconds(2);
 constexpr std::string_view kKeepAliveComment = ": keep-alive\n\n";
@@ -25,7 +31,7 @@ constexpr std::string_view kKeepAliveComment = ": keep-alive\n\n";
 
 StreamResponder::StreamResponder(RequestContext& context, Setup setup)
     : Responder(context.event_loop, std::move(setup)),
-      tokenizer_(context.tokenizer),
+      context_(context),
       events_(context.metrics.stream_events),
       runner_(*runners().front()),
       keep_alive_timer_(context.event_loop) {}
@@ -35,7 +41,7 @@ void StreamResponder::Advance() {
     const bool is_ready = !FindError() && ClaimRequests();
     if (is_ready && state_ == State::kStarting) StartStream();
     if (is_ready && !runner_.is_cancel_requested()) {
-      WriteTokens();
+      if (!DeferTokens()) WriteTokens();
       runner_.RecordWrite(formatter_->token_count());
     }
     if (FindError() || runner_.is_cancel_requested() ||
@@ -62,7 +68,7 @@ void StreamResponder::HandleTick() { RecordProgress(); }
 void StreamResponder::StartStream() {
   state_ = State::kStreaming;
   const RequestContent& content = runner_.content();
-  formatter_.emplace(tokenizer_, content.generation, content.options,
+  formatter_.emplace(context_.tokenizer, content.generation, content.options,
                      content.header);
   for (int position = 0; position < runner_.start_position(); ++position) {
     formatter_->SkipToken(runner_.source().GetToken(position));
@@ -92,14 +98,40 @@ void StreamResponder::ScheduleKeepAlive() {
   });
 }
 
+bool StreamResponder::DeferTokens() {
+  if (!context_.is_starved && !deferral_timer_) return false;
+  Duration gap_limit = runner_.source().mean_gap_limit();
+  if (gap_limit == Duration::zero() || gap_limit > kMaxDeferralGapLimit)
+    gap_limit = kMaxDeferralGapLimit;
+  const int unwritten_count =
+      runner_.deliverable_count() - formatter_->token_count();
+  if (unwritten_count <= 0 || unwritten_count >= kMaxWritesPerTurn ||
+      runner_.source().is_complete() ||
+      Clock::now() >=
+          last_token_time_ + gap_limit * kMinWriteIntervalPercent / 100) {
+    deferral_timer_.reset();
+    return false;
+  }
+  if (deferral_timer_) return true;
+  deferral_timer_.emplace(context_.event_loop)
+      .expires_at(last_token_time_ +
+                  gap_limit * kMaxWriteIntervalPercent / 100);
+  deferral_timer_->async_wait([this, weak_self = weak_from_this()](auto error) {
+    if (!error && !weak_self.expired()) AdvanceUnlessFinished();
+  });
+  return true;
+}
+
 void StreamResponder::WriteTokens() {
   thread_local std::string event;
   TokenSource& source = runner_.source();
+  exchange().Cork();
   for (int write_count = 0;
        formatter_->token_count() < runner_.deliverable_count() &&
        !formatter_->is_finished() && !exchange().IsWriteBlocked();
        ++write_count) {
     if (write_count == kMaxWritesPerTurn) {
+      exchange().Uncork();
       return ScheduleAdvance(formatter_->token_count() <
                              source.recorded_token_count());
     }
@@ -113,6 +145,7 @@ void StreamResponder::WriteTokens() {
         event, position == 0 ? text_end : event.size(), is_last));
     RecordTokenWrite(position);
   }
+  exchange().Uncork();
   if (source.tokens().size() > formatter_->token_count()) {
     hold_cause_ = exchange().IsWriteBlocked() ? StreamGapCause::kClient
                                               : StreamGapCause::kLedger;

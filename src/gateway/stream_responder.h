@@ -9,7 +9,7 @@
 
 namespace moeserve {
 
-// Sends one request as server-sent events, one write for each token. The
+// Sends one request as server-sent events, one event for each token. The
 // terminal event follows the acknowledgement of all tokens and the settlement.
 class StreamResponder : public Responder {
  public:
@@ -28,6 +28,9 @@ class StreamResponder : public Responder {
 
   void Advance() override;
   void StartStream();
+  // Returns true if the unwritten tokens should wait for a further one.
+  // Advance() then runs at their deadline.
+  bool DeferTokens();
   void WriteTokens();
   void RecordTokenWrite(int position);
   void LimitUnsentTokens();
@@ -37,7 +40,7 @@ class StreamResponder : public Responder {
   // Returns the number of positions that have reached the client.
   int CountDeliveredTokens();
 
-  const Tokenizer& tokenizer_;
+  const RequestContext& context_;
   StreamEvents& events_;
   RequestRunner& runner_;
   State state_ = State::kStarting;
@@ -48,6 +51,7 @@ class StreamResponder : public Responder {
   // Set if the next token could not be written when it was due.
   std::optional<StreamGapCause> hold_cause_;
   Timer keep_alive_timer_;
+  std::optional<Timer> deferral_timer_;  // Set while tokens are deferred.
 };
 
 }  // namespace moeserve

@@ -57,6 +57,32 @@ TEST_F(StreamTest, SendsTerminalEventAfterAcknowledgementAndCommit) {
   EXPECT_THAT(orchestrator_->published_output_counts, testing::ElementsAre(9));
 }
 
+TEST_F(StreamTest, StarvedGatewayDefersTokenUntilItsDeadline) {
+  context_->is_starved = true;
+  const TimePoint start_time = Clock::now();
+  orchestrator_->SetTokenLimit(1);
+  FakeExchange& client = StartStream(10);
+  WaitForEvents(client, 1);
+
+  orchestrator_->SetTokenLimit(2);
+
+  WaitForEvents(client, 2);
+  EXPECT_GE(Clock::now() - start_time, std::chrono::milliseconds(150));
+}
+
+TEST_F(StreamTest, StarvedGatewaySendsDeferredTokensWithTheLastOne) {
+  context_->is_starved = true;
+  orchestrator_->SetTokenLimit(1);
+  FakeExchange& client = StartStream(3);
+  WaitForEvents(client, 1);
+  const std::string id = client.GetHeader("x-request-id");
+
+  orchestrator_->SetTokenLimit(3);
+
+  EXPECT_THAT(WaitForEnd(client).GetPositions(), ElementsAre(0, 1, 2));
+  ExpectRecord(id, "completed", CountCalls(3));
+}
+
 TEST_F(StreamTest, PublishesPrefixOnlyAfterFirstTokenIsCommitted) {
   FakeExchange& client = StartPartialStream(0);
   GetPostgres()->Freeze();

@@ -92,6 +92,9 @@ class TokenSource : private ChoiceGenerator::Observer {
   const absl::Status& failure() const { return failure_; }
   bool has_ledger_failed() const { return has_ledger_failed_; }
 
+  // Of its orchestrator, or zero if that is unknown.
+  Duration mean_gap_limit() const { return latency_.mean_gap_limit(); }
+
  private:
   void StartGeneration(wire::StartReason reason);
   void SetGenerating(bool is_generating);

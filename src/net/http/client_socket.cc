@@ -92,7 +92,7 @@ bool ClientSocket::HasClientClosed() {
 }
 
 uint64_t ClientSocket::Write(std::string_view data, bool is_last) {
-  const bool was_blocked = !unsent_.empty();
+  const bool was_blocked = is_corked_ || !unsent_.empty();
   // A failed TLS session encrypts to no bytes, which would count as delivered.
   if (should_encrypt()) {
     tls_->Encrypt(data, unsent_);
@@ -124,8 +124,12 @@ void ClientSocket::WriteMapped(std::string_view data,
   Flush();
 }
 
+void ClientSocket::Uncork() {
+  if (std::exchange(is_corked_, false)) Flush();
+}
+
 void ClientSocket::Flush() {
-  if (unsent_.empty()) return;
+  if (!is_write_blocked()) return;
   sent_prefix_size_ +=
       SendToKernel(std::string_view(unsent_).substr(sent_prefix_size_));
   // Erasing after every send would take quadratic time.

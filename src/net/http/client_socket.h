@@ -43,8 +43,12 @@ class ClientSocket {
   // to read that prefix: with TLS, the end of a record.
   void WriteMapped(std::string_view data, std::span<uint64_t> offsets);
 
-  // Sends buffered bytes.
+  // Sends buffered bytes, unless the socket is corked.
   void Flush();
+
+  // Buffers all writes until Uncork(). Does nothing while is_write_blocked().
+  void Cork() { is_corked_ = !is_write_blocked(); }
+  void Uncork();
 
   // Sends end-of-stream, once. Requires an empty send buffer.
   void ShutdownWrite();
@@ -75,6 +79,7 @@ class ClientSocket {
   size_t unsent_byte_count() const {
     return unsent_.size() - sent_prefix_size_;
   }
+  bool is_write_blocked() const { return !is_corked_ && !unsent_.empty(); }
   bool has_tls() const { return tls_.has_value(); }
   bool has_failed() const { return is_discarding_; }
   bool is_open() const { return socket_.is_open(); }
@@ -95,6 +100,7 @@ class ClientSocket {
   uint64_t delivered_offset_ = 0;
   // Bytes after a failed write must never count as delivered.
   uint64_t discarded_byte_count_ = 0;
+  bool is_corked_ = false;
   bool is_discarding_ = false;
   bool is_write_shut_down_ = false;
   bool should_reset_on_close_ = false;

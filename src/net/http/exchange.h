@@ -84,6 +84,11 @@ class HttpExchange {
   virtual uint64_t WriteMappedStream(std::string_view data, size_t prefix_size,
                                      bool is_urgent) = 0;
 
+  // Makes the writes between Cork() and Uncork() share a system call and their
+  // packets. Call both in one handler.
+  virtual void Cork() {}
+  virtual void Uncork() {}
+
   // Sends `data`, which may be empty, and completes the response.
   virtual void EndStream(std::string_view data) = 0;
 

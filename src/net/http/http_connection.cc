@@ -232,7 +232,7 @@ void HttpConnection::Refuse(int status, const std::string& message) {
 
 std::string HttpConnection::FormatHead(const HttpResponse& response,
                                        std::optional<size_t> content_length) {
-  if (server_.is_draining_) is_keep_alive_ = false;
+  if (!server_.allows_keep_alive_) is_keep_alive_ = false;
   const std::string_view reason = boost::beast::http::obsolete_reason(
       static_cast<boost::beast::http::status>(response.status));
   std::string head =
@@ -305,8 +305,16 @@ uint64_t HttpConnection::WriteMappedStream(std::string_view data,
     offset = Write(bytes) -
              (socket_.has_tls() ? 0 : line_end_size - last_segment_size);
   }
-  if (last_segment_size > 0) Write(kLineEnd);
+  if (last_segment_size > 0) {
+    socket_.Uncork();
+    Write(kLineEnd);
+  }
   return offset;
+}
+
+void HttpConnection::Uncork() {
+  socket_.Uncork();
+  HandleWrite();
 }
 
 void HttpConnection::EndStream(std::string_view data) {

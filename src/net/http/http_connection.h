@@ -49,9 +49,9 @@ class HttpConnection
   uint64_t WriteMappedStream(std::string_view data, size_t prefix_size,
                              bool is_urgent) override;
   void EndStream(std::string_view data) override;
-  bool IsWriteBlocked() const override {
-    return socket_.unsent_byte_count() > 0;
-  }
+  void Cork() override { socket_.Cork(); }
+  void Uncork() override;
+  bool IsWriteBlocked() const override { return socket_.is_write_blocked(); }
   bool IsConnected() const override { return state_ != State::kClosed; }
   uint64_t GetDeliveredOffset() override {
     return socket_.GetDeliveredOffset();

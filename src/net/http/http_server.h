@@ -48,8 +48,8 @@ class HttpServer {
   // Open connections keep their certificate.
   void SetTlsContext(TlsContext context) { tls_context_ = std::move(context); }
 
-  // Makes every further response close its connection.
-  void StartDrain() { is_draining_ = true; }
+  // While false, every response closes its connection.
+  void SetKeepAliveAllowed(bool is_allowed) { allows_keep_alive_ = is_allowed; }
 
   // True while a complete request lacks a complete response.
   bool HasRequestInProgress() const;
@@ -94,7 +94,7 @@ class HttpServer {
   size_t buffered_byte_count_ = 0;
   boost::asio::steady_timer eviction_timer_;
   bool is_eviction_scheduled_ = false;
-  bool is_draining_ = false;
+  bool allows_keep_alive_ = true;
   PeriodicTimer timeout_timer_;
 };
 

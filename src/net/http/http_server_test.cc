@@ -114,6 +114,35 @@ class HttpServerTest : public testing::Test, protected HttpExchange::Observer {
   bool is_delivered_ = false;
 };
 
+TEST_F(HttpServerTest, SendsCorkedWritesTogetherWithAnOffsetForEach) {
+  StartServer();
+  tcp::socket client = Connect(kRequest);
+  const auto exchange = TakeExchange();
+  exchange->StartStream({});
+  const size_t head_size = Read(client, "\r\n\r\n").size();
+
+  exchange->Cork();
+  EXPECT_EQ(exchange->WriteStream("a", /*is_urgent=*/false), head_size + 4);
+  EXPECT_EQ(exchange->WriteStream("b", /*is_urgent=*/false), head_size + 10);
+  EXPECT_FALSE(exchange->IsWriteBlocked());
+  EXPECT_EQ(client.available(), 0);
+  EXPECT_LE(exchange->GetDeliveredOffset(), head_size);
+  exchange->Uncork();
+
+  EXPECT_EQ(Read(client, "b\r\n"), "1\r\na\r\n1\r\nb\r\n");
+}
+
+TEST_F(HttpServerTest, CorkKeepsBlockedConnectionBlocked) {
+  StartServer();
+  tcp::socket client = Connect(kRequest);
+  const auto exchange = TakeExchange();
+  WriteUntilBlocked(*exchange);
+
+  exchange->Cork();
+
+  EXPECT_TRUE(exchange->IsWriteBlocked());
+}
+
 TEST_F(HttpServerTest, AnswersPipelinedRequestsInOrder) {
   StartServer();
   tcp::socket client = Connect(std::string(kRequest) + kRequest);
@@ -219,7 +248,7 @@ TEST_F(HttpServerTest, ClosesWithoutLingeringIfClientRequestsClose) {
 
 TEST_F(HttpServerTest, LingersIfMoreInputCanArrive) {
   StartServer();
-  server_->StartDrain();
+  server_->SetKeepAliveAllowed(false);
   tcp::socket keep_alive_client = Connect(kRequest);
   tcp::socket pipelining_client = Connect(std::string(kClosingRequest) + "GET");
 

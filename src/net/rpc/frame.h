@@ -47,6 +47,8 @@ enum class MessageType : uint16_t {
   // controller; see storage/ledger/owner.proto.
   kOwnerCall = 65,
   kOwnerReply = 66,
+  // Between gateways; see gateway/capacity.proto.
+  kGatewayCapacity = 70,
   // Between gateways and orchestrators; see protocol/relay/relay.proto.
   kSpoolUpdate = 80,
   kSpoolHandoff = 81,
