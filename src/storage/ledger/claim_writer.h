@@ -33,6 +33,7 @@ class ClaimWriter {
     accepts_.set_interval(interval);
     takeovers_.set_interval(interval);
   }
+  void ShortenAcceptInterval() { accepts_.ShortenInterval(); }
 
   // Call every 100 ms.
   void Tick(TimePoint now) { undoer_.Tick(now); }

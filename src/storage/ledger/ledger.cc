@@ -167,7 +167,12 @@ class PostgresLedger : public Ledger {
 
   void MatchPrompt(PrefixQuery query,
                    Callback<std::vector<PrefixMatch>> callback) override {
-    prefix_queries_.Add(std::move(query), std::move(callback));
+    // The accepts that follow have already waited for a batch.
+    prefix_queries_.Add(std::move(query),
+                        [this, callback = std::move(callback)](auto matches) {
+                          claims_.ShortenAcceptInterval();
+                          callback(std::move(matches));
+                        });
   }
 
   void ListRequests(RequestListQuery query,
@@ -247,9 +252,9 @@ class PostgresLedger : public Ledger {
     claims_.set_commit_interval(commit_interval);
     // A stream may stall for a grant, while an accept overlaps its prefill.
     renewer_.set_commit_interval(commit_interval / 2);
-    prefix_queries_.set_interval(commit_interval / 2);
     // At most kTickInterval, for which a due checkpoint waits in any case.
     owner_.set_commit_interval(commit_interval * 5 / 4);
+    prefix_queries_.set_interval(commit_interval * 5 / 4);
     canceller_.Tick();
     maintainer_.Tick(now, gateway_count);
     available_gauge_.Set(IsHealthy() ? 1 : 0);

@@ -64,7 +64,8 @@ absl::Status LedgerConnector::RequirePinnedLedger(
     if (pinned_ids_.empty()) pinned_ids_ = std::move(ids);
   }
   connection.AddPrecondition(
-      fmt::format("SELECT require_ledger_identity('{{{}}}')",
+      fmt::format("SELECT require_ledger_identity('{{{0}}}') WHERE NOT EXISTS "
+                  "(SELECT FROM ledger_identities WHERE id = ANY ('{{{0}}}'))",
                   fmt::join(GetPinnedIds(), ",")));
   return absl::OkStatus();
 }

@@ -35,6 +35,7 @@ class Batcher {
 
   // The least time from the start of one statement to that of the next.
   void set_interval(Duration interval) { pacer_.set_interval(interval); }
+  void ShortenInterval() { pacer_.ShortenInterval(); }
 
   void Add(Item item, Callback callback) {
     if (queue_.size() >= kMaxQueuedItems && !has_group_item_) {

@@ -23,6 +23,14 @@ class CommitPacer {
   // Lets the next transaction start at once, as after a full batch.
   void SkipInterval() { start_time_ = TimePoint(); }
 
+  // Lets the next transaction start after the items that the current handler of
+  // the loop adds, instead of at the end of the interval.
+  void ShortenInterval() {
+    constexpr int kRemainderDivisor = 100;
+    start_time_ = Clock::now() - interval_ + interval_ / kRemainderDivisor;
+    timer_.cancel();
+  }
+
   // Returns false if the caller must wait for `on_due`.
   bool TryStartCommit() {
     const TimePoint now = Clock::now();

@@ -14,72 +14,77 @@ CREATE OR REPLACE FUNCTION accept_requests(
   prompt_suffixes bytea[] DEFAULT NULL, choice_counts integer[] DEFAULT NULL)
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
-  item record;
-  inserted_numbers bigint[] := '{}';
+  pending_numbers bigint[] := ARRAY(SELECT generate_series(1, cardinality(ids)));
+  inserted_numbers bigint[];
+  access_errors text[];
+  item_index bigint;
 BEGIN
   PERFORM require_replication();
-  FOR item IN
-    SELECT *, coalesce(find_access_error(tenant_id, key_id),
-                       find_payload_limit_error(tenant_id, payload_limit)) AS access_error
-    FROM unnest(ids, claim_ids, tenant_ids, created_times, seeds,
-                fingerprints, prompt_counts, cached_counts,
-                prompt_call_counts, token_call_counts,
-                idempotency_hashes, body_hashes, new_payloads, key_ids,
-                retention_flags, payload_limits, shared_ids)
-      WITH ORDINALITY AS items (id, claim_id, tenant_id, created_time, seed,
-                                fingerprint, prompt_count, cached_count,
-                                prompt_calls, token_calls, hash, body_hash,
-                                payload, key_id, should_retain_output,
-                                payload_limit, shared_id, number)
-    ORDER BY tenant_id, hash, number
-  LOOP
-    IF item.access_error IS NOT NULL THEN
-      -- The repeat of a committed call keeps its result.
-      CONTINUE WHEN EXISTS (SELECT FROM requests WHERE id = item.id);
-      RETURN NEXT build_refusal(item.number, item.access_error);
-      CONTINUE;
-    END IF;
-    LOOP  -- Repeats only if the conflicting row has just been deleted.
-      INSERT INTO requests (id, tenant_id, created_time, seed,
-                            model_fingerprint, prompt_tokens, cached_tokens,
-                            prompt_calls, calls_per_token, idempotency_hash,
-                            body_hash, key_id)
-        VALUES (item.id, item.tenant_id, item.created_time, item.seed,
-                item.fingerprint, item.prompt_count, item.cached_count,
-                item.prompt_calls, item.token_calls, item.hash, item.body_hash,
-                item.key_id)
-        ON CONFLICT DO NOTHING;
-      IF FOUND THEN
-        INSERT INTO streams (id, lease_id, claim_id)
-          VALUES (item.id, owner_lease_id, item.claim_id);
-        INSERT INTO payloads VALUES (item.id, item.payload, item.tenant_id,
-          item.shared_id, item.should_retain_output IS TRUE);
-        inserted_numbers := inserted_numbers || item.number;
-        IF item.shared_id IS NOT NULL THEN
-          INSERT INTO shared_payloads
-            SELECT item.shared_id, item.tenant_id, array_agg(id), string_agg(suffix, '')
-            FROM unnest(ids, shared_ids, shared_suffixes) AS members (id, shared_id, suffix)
-            WHERE shared_id = item.shared_id
-          ON CONFLICT DO NOTHING;
-        END IF;
-        EXIT;
-      END IF;
-      EXIT WHEN EXISTS (SELECT FROM requests WHERE id = item.id);
-      -- The row is not locked, so one statement must both find and read it.
-      RETURN QUERY SELECT result.*
-        FROM requests, get_request(item.number, requests.id, true, true) AS result
-        WHERE requests.tenant_id = item.tenant_id
-          AND requests.idempotency_hash = item.hash;
-      EXIT WHEN FOUND;
-    END LOOP;
+  FOR item_index IN 1 .. cardinality(ids) LOOP
+    access_errors[item_index] := coalesce(
+      find_access_error(tenant_ids[item_index], key_ids[item_index]),
+      find_payload_limit_error(tenant_ids[item_index], payload_limits[item_index]));
   END LOOP;
-  INSERT INTO prompt_prefixes
-    SELECT tenant_ids[number], now(), choice_counts[number], ids[number],
-           get_block_hashes(prompt_hashes[number], block_index),
-           CASE WHEN block_index = last_index THEN prompt_stems[number] END,
-           CASE WHEN block_index = last_index THEN prompt_suffixes[number] END
-    FROM unnest(inserted_numbers) AS number,
-         LATERAL (SELECT count_hashed_pages(prompt_hashes[number]) / 128) AS blocks (last_index),
-         generate_series(0, last_index) AS block_index;
+  LOOP  -- Repeats only if a conflicting row has just been deleted.
+    -- Starting a statement costs more than inserting a row, so the items share one.
+    WITH new_requests AS (
+      INSERT INTO requests (id, tenant_id, created_time, seed, model_fingerprint,
+                            prompt_tokens, cached_tokens, prompt_calls, calls_per_token,
+                            idempotency_hash, body_hash, key_id)
+        SELECT ids[number], tenant_ids[number], created_times[number], seeds[number],
+               fingerprints[number], prompt_counts[number], cached_counts[number],
+               prompt_call_counts[number], token_call_counts[number],
+               idempotency_hashes[number], body_hashes[number], key_ids[number]
+        FROM unnest(pending_numbers) AS number WHERE access_errors[number] IS NULL
+        ORDER BY tenant_ids[number], idempotency_hashes[number], number
+        ON CONFLICT DO NOTHING
+        RETURNING id, tenant_id, array_position(ids, id) AS number
+    ), new_streams AS (
+      INSERT INTO streams (id, lease_id, claim_id)
+        SELECT id, owner_lease_id, claim_ids[number] FROM new_requests
+    ), new_payload_rows AS (
+      INSERT INTO payloads
+        SELECT id, new_payloads[number], tenant_id, shared_ids[number],
+               retention_flags[number] IS TRUE
+        FROM new_requests
+    ), new_prefixes AS (
+      INSERT INTO prompt_prefixes
+        SELECT tenant_id, now(), choice_counts[number], id,
+               get_block_hashes(prompt_hashes[number], block_index),
+               CASE WHEN block_index = last_index THEN prompt_stems[number] END,
+               CASE WHEN block_index = last_index THEN prompt_suffixes[number] END
+        FROM new_requests,
+             LATERAL (SELECT count_hashed_pages(prompt_hashes[number]) / 128)
+               AS blocks (last_index),
+             generate_series(0, last_index) AS block_index)
+    SELECT array_agg(number) INTO inserted_numbers FROM new_requests;
+    IF cardinality(array_remove(shared_ids, NULL)) > 0 THEN
+      INSERT INTO shared_payloads
+        SELECT shared_id, min(tenant_id), array_agg(id), string_agg(suffix, '')
+        FROM unnest(ids, tenant_ids, shared_ids, shared_suffixes)
+          AS members (id, tenant_id, shared_id, suffix)
+        WHERE shared_id IN (SELECT shared_ids[number] FROM unnest(inserted_numbers) AS number)
+        GROUP BY shared_id ORDER BY shared_id
+      ON CONFLICT DO NOTHING;
+    END IF;
+    EXIT WHEN cardinality(inserted_numbers) = cardinality(pending_numbers);
+    FOREACH item_index IN ARRAY pending_numbers LOOP
+      -- The repeat of a committed call keeps its result.
+      IF NOT EXISTS (SELECT FROM requests WHERE id = ids[item_index]) THEN
+        IF access_errors[item_index] IS NOT NULL THEN
+          RETURN NEXT build_refusal(item_index, access_errors[item_index]);
+        ELSE
+          -- The row is not locked, so one statement must both find and read it.
+          RETURN QUERY SELECT result.*
+            FROM requests, get_request(item_index, requests.id, true, true) AS result
+            WHERE requests.tenant_id = tenant_ids[item_index]
+              AND requests.idempotency_hash = idempotency_hashes[item_index];
+          CONTINUE WHEN NOT FOUND;
+        END IF;
+      END IF;
+      pending_numbers := array_remove(pending_numbers, item_index);
+    END LOOP;
+    EXIT WHEN cardinality(pending_numbers) = 0;
+  END LOOP;
   RETURN QUERY SELECT * FROM grant_accepts(ids, tenant_ids, max_counts);
 END $$;

@@ -67,108 +67,98 @@ END $$;
 -- PrefixMatch. It omits those that have ended and match at most `known_count` tokens, or
 -- the paid ones of an earlier row. The last row may be that of count_paid_pages().
 --
--- The greatest key up to a bound is either a prefix of the bound, or shows by what they
--- have in common the longest prefix that can exist. So both loops visit the prefixes
--- from the longest on, with about one index probe each.
+-- The greatest stem up to a bound is either a prefix of the bound, or shows by what they
+-- have in common the longest prefix that can exist. So the loop visits the prefixes from
+-- the longest on. One statement passes all pages without such a stem, because starting a
+-- statement costs more than ten index probes.
 CREATE OR REPLACE FUNCTION match_prompt(
   item_number bigint, tenant bigint, prompt_hashes bytea, prompt bytea, known_count integer)
 RETURNS SETOF prefix_match LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  page_count integer := count_hashed_pages(prompt_hashes);
+  max_count integer := length(prompt) / 4;  -- Of the tokens of the next key.
+  page_count integer;
   row_budget integer := 256;  -- Each 4 KiB that is returned counts as a row.
   miss_budget integer := 8;  -- Of stems that have no row with a matching suffix.
   is_last_group boolean := false;
-  block_index integer;
-  block_hashes bytea;
   key bytea;
-  common_count integer;
-  stem_bound bytea;
   stem_key bytea;
   other record;
   stem_end integer;
   result prefix_match;
 BEGIN
-  <<pages>>
-  WHILE page_count >= 0 LOOP
-    block_index := page_count / 128;
-    block_hashes := get_block_hashes(substr(prompt_hashes, 1, 6 * (page_count + 1)),
-                                     block_index);
-    SELECT page_hashes INTO key FROM prompt_prefixes
-      WHERE tenant_id = tenant AND page_hashes <= block_hashes
-        AND page_hashes >= substr(block_hashes, 1, 6)
-      ORDER BY page_hashes DESC LIMIT 1;
-    common_count := coalesce(count_common_elements(key, block_hashes, 6), 0);
-    page_count := 128 * block_index + common_count - 1;
-    CONTINUE WHEN length(key) IS DISTINCT FROM 6 * common_count;
-    stem_bound := substr(prompt, 256 * page_count + 1, 256);
+  LOOP
+    SELECT 64 * page + count_common_elements(stem, substr(prompt, 256 * page + 1, 256), 4),
+           page_hashes, stem
+      INTO stem_end, key, stem_key
+      FROM generate_series(max_count / 64, 0, -1) WITH ORDINALITY AS pages (page, number),
+        LATERAL (
+          SELECT page_hashes, stem FROM prompt_prefixes
+          WHERE tenant_id = tenant
+            AND page_hashes = substr(prompt_hashes, 6 * 128 * (page / 128) + 1,
+                                     6 * (page % 128 + 1))
+            AND stem <= substr(prompt, 256 * page + 1, least(4 * max_count - 256 * page, 256))
+          ORDER BY stem DESC LIMIT 1) AS greatest_row
+      ORDER BY number LIMIT 1;
+    EXIT WHEN NOT FOUND;
+    max_count := stem_end;
+    CONTINUE WHEN 4 * (stem_end % 64) < length(stem_key);
+    FOR other IN
+      SELECT id, suffix, choice_count, spooled_tokens, spooled_hash, state.*
+      FROM (SELECT * FROM prompt_prefixes
+            WHERE tenant_id = tenant AND page_hashes = key AND stem = stem_key
+            ORDER BY accepted_at DESC LIMIT row_budget) AS prefixes, LATERAL (
+        SELECT tokens || recent_tokens AS tokens, ended_at, lease_id, cached_tokens,
+               count_recorded_tokens(requests, streams) AS recorded_count
+        FROM streams JOIN requests USING (id) WHERE id = prefixes.id OFFSET 0) AS state
+      -- The suffix must match entirely, or beyond `known_count`.
+      WHERE substr(suffix, 1, 4 * greatest(known_count + 1 - stem_end, 0))
+            = substr(prompt, 4 * stem_end + 1,
+                     least(length(suffix), 4 * greatest(known_count + 1 - stem_end, 0)))
     LOOP
-      SELECT stem INTO stem_key FROM prompt_prefixes
-        WHERE tenant_id = tenant AND page_hashes = key AND stem <= stem_bound
-        ORDER BY stem DESC LIMIT 1;
-      EXIT WHEN NOT FOUND;
-      stem_bound := substr(stem_key, 1, 4 * count_common_elements(stem_key, stem_bound, 4));
-      CONTINUE WHEN stem_bound <> stem_key;
-      stem_end := 64 * page_count + length(stem_key) / 4;
-      FOR other IN
-        SELECT id, suffix, choice_count, spooled_tokens, spooled_hash, state.*
-        FROM (SELECT * FROM prompt_prefixes
-              WHERE tenant_id = tenant AND page_hashes = key AND stem = stem_key
-              ORDER BY accepted_at DESC LIMIT row_budget) AS prefixes, LATERAL (
-          SELECT tokens || recent_tokens AS tokens, ended_at, lease_id, cached_tokens,
-                 count_recorded_tokens(requests, streams) AS recorded_count
-          FROM streams JOIN requests USING (id) WHERE id = prefixes.id OFFSET 0) AS state
-        -- The suffix must match entirely, or beyond `known_count`.
-        WHERE substr(suffix, 1, 4 * greatest(known_count + 1 - stem_end, 0))
-              = substr(prompt, 4 * stem_end + 1,
-                       least(length(suffix), 4 * greatest(known_count + 1 - stem_end, 0)))
-      LOOP
-        EXIT WHEN row_budget <= 0;
-        row_budget := row_budget - 1;
-        CONTINUE WHEN other.ended_at < now() - get_prefix_lifetime();
-        result := NULL;
-        result.item_number := item_number;
-        result.prompt_tokens := stem_end + length(other.suffix) / 4;
-        result.matched_tokens := stem_end + count_common_elements(
-          other.suffix || CASE WHEN other.choice_count = 1 THEN other.tokens ELSE '' END,
-          substr(prompt, 4 * stem_end + 1), 4);
-        result.recorded_tokens := other.recorded_count;
-        IF other.ended_at IS NULL THEN
-          SELECT extract(epoch FROM now() - renewed_at) INTO result.renewal_age FROM leases
-            WHERE id = other.lease_id
-              AND NOT EXISTS (SELECT FROM replayed_leases WHERE lease_id = other.lease_id);
-        END IF;
-        IF other.choice_count > 1 AND result.matched_tokens = result.prompt_tokens
-           AND length(prompt) / 4 > result.prompt_tokens AND (other.ended_at IS NULL
-             OR position(substr(prompt, 4 * result.prompt_tokens + 1, 4) IN other.tokens) > 0) THEN
-          result.tokens := other.tokens;
-          result.payload := read_payload(other.id);
-          row_budget := row_budget - (length(result.tokens) + length(result.payload)) / 4096;
-        END IF;
-        IF other.choice_count = 1 AND result.matched_tokens >= result.prompt_tokens
-           AND result.prompt_tokens + other.spooled_tokens
-               BETWEEN result.matched_tokens + 1 AND length(prompt) / 4 THEN
-          result.spooled_tokens := other.spooled_tokens;
-          result.spooled_hash := other.spooled_hash;
-        END IF;
-        IF result.matched_tokens > known_count
-           OR num_nonnulls(result.renewal_age, result.payload, result.spooled_hash) > 0 THEN
-          RETURN NEXT result;
-        END IF;
-        CONTINUE WHEN other.recorded_count = 0;
-        known_count := greatest(known_count, least(
-          result.matched_tokens, result.prompt_tokens + other.recorded_count - 1));
-        -- It has paid for a part of its prompt, so no shorter one continues past that.
-        -- A scored prompt has no cached token, whatever was paid for.
-        is_last_group := is_last_group OR (
-          result.matched_tokens >= result.prompt_tokens
-          AND other.cached_tokens BETWEEN 1 AND result.prompt_tokens - 2);
-      END LOOP;
-      miss_budget := miss_budget - (NOT FOUND)::integer;
-      EXIT pages WHEN is_last_group OR row_budget <= 0 OR miss_budget = 0;
-      EXIT WHEN stem_key = '';
-      stem_bound := substr(stem_key, 1, length(stem_key) - 4);
+      EXIT WHEN row_budget <= 0;
+      row_budget := row_budget - 1;
+      CONTINUE WHEN other.ended_at < now() - get_prefix_lifetime();
+      result := NULL;
+      result.item_number := item_number;
+      result.prompt_tokens := stem_end + length(other.suffix) / 4;
+      result.matched_tokens := stem_end + count_common_elements(
+        other.suffix || CASE WHEN other.choice_count = 1 THEN other.tokens ELSE '' END,
+        substr(prompt, 4 * stem_end + 1), 4);
+      result.recorded_tokens := other.recorded_count;
+      IF other.ended_at IS NULL THEN
+        SELECT extract(epoch FROM now() - renewed_at) INTO result.renewal_age FROM leases
+          WHERE id = other.lease_id
+            AND NOT EXISTS (SELECT FROM replayed_leases WHERE lease_id = other.lease_id);
+      END IF;
+      IF other.choice_count > 1 AND result.matched_tokens = result.prompt_tokens
+         AND length(prompt) / 4 > result.prompt_tokens AND (other.ended_at IS NULL
+           OR position(substr(prompt, 4 * result.prompt_tokens + 1, 4) IN other.tokens) > 0) THEN
+        result.tokens := other.tokens;
+        result.payload := read_payload(other.id);
+        row_budget := row_budget - (length(result.tokens) + length(result.payload)) / 4096;
+      END IF;
+      IF other.choice_count = 1 AND result.matched_tokens >= result.prompt_tokens
+         AND result.prompt_tokens + other.spooled_tokens
+             BETWEEN result.matched_tokens + 1 AND length(prompt) / 4 THEN
+        result.spooled_tokens := other.spooled_tokens;
+        result.spooled_hash := other.spooled_hash;
+      END IF;
+      IF result.matched_tokens > known_count
+         OR num_nonnulls(result.renewal_age, result.payload, result.spooled_hash) > 0 THEN
+        RETURN NEXT result;
+      END IF;
+      CONTINUE WHEN other.recorded_count = 0;
+      known_count := greatest(known_count, least(
+        result.matched_tokens, result.prompt_tokens + other.recorded_count - 1));
+      -- It has paid for a part of its prompt, so no shorter one continues past that.
+      -- A scored prompt has no cached token, whatever was paid for.
+      is_last_group := is_last_group OR (
+        result.matched_tokens >= result.prompt_tokens
+        AND other.cached_tokens BETWEEN 1 AND result.prompt_tokens - 2);
     END LOOP;
-    page_count := page_count - 1;
+    miss_budget := miss_budget - (NOT FOUND)::integer;
+    EXIT WHEN is_last_group OR row_budget <= 0 OR miss_budget = 0 OR stem_end = 0;
+    max_count := stem_end - 1;
   END LOOP;
   FOR block_index IN REVERSE (count_hashed_pages(prompt_hashes) - 1) / 128
                              .. known_count / (64 * 128) LOOP
