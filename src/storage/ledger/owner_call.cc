@@ -46,9 +46,9 @@ absl::Status FindUnknownRequests(Connection& connection,
 
 absl::StatusOr<wire::OwnerReply> WriteProgress(Connection& connection,
                                                const wire::OwnerCall& call) {
-  ASSIGN_OR_RETURN(const auto claims,
-                   RecordProgress(connection, call.progress()));
+  ASSIGN_OR_RETURN(const auto claims, RecordProgress(connection, call));
   wire::OwnerReply reply;
+  reply.set_has_no_notice(!claims.back().has_value());
   std::vector<int> unsettled_indices;
   for (int index = 0; index < call.progress_size(); ++index) {
     if (claims[index].has_value()) {

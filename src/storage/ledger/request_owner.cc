@@ -209,6 +209,7 @@ void RequestOwner::EnqueueUrgently(OwnedRequest& request) {
 
 wire::OwnerCall RequestOwner::TakeBatch(TimePoint now) {
   wire::OwnerCall batch;
+  batch.set_lease_id(lease_id_);
   for (; !settlement_queue_.empty() && batch.progress_size() < kMaxBatchSize;
        settlement_queue_.pop_front()) {
     *batch.add_progress() = requests_.at(settlement_queue_.front()).unconfirmed;
@@ -244,6 +245,7 @@ void RequestOwner::WriteBatch() {
 void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
                                const absl::StatusOr<wire::OwnerReply>& reply) {
   has_write_failed_ = !reply.ok();
+  may_have_notice_ = !reply.ok() || !reply->has_no_notice();
   for (int index = 0; index < batch.progress_size(); ++index) {
     const wire::RequestProgress& item = batch.progress(index);
     if (reply.ok()) {
@@ -260,6 +262,7 @@ void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
   // Other checkpoints, and retries, wait for the next tick.
   const bool has_backlog = batch.progress_size() == kMaxBatchSize;
   if (has_backlog) pacer_.SkipInterval();
+  if (reply.ok() && may_have_notice_) Poll(Clock::now());
   if (reply.ok() && (has_backlog || has_urgent_write_)) WriteBatch();
 }
 
@@ -309,7 +312,11 @@ void RequestOwner::ReleaseUnknownRecords(size_t record_count) {
 
 void RequestOwner::Poll(TimePoint now) {
   const bool should_renew = channel_.GetRenewalAge(now) >= renewal_interval_;
-  if (is_polling_ || (!should_renew && requests_.empty())) return;
+  // A batch reports whether there is a notice, which saves a transaction.
+  const bool needs_notices =
+      !requests_.empty() && (may_have_notice_ || !HasDueWrite(now) ||
+                             channel_.IsInDoubt());
+  if (is_polling_ || (!should_renew && !needs_notices)) return;
   is_polling_ = true;
   const auto call = std::make_shared<wire::OwnerCall>(
       MakeNoticePoll(lease_id_, handled_notice_ids_, should_renew));

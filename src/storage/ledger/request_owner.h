@@ -134,6 +134,7 @@ class RequestOwner {
   bool has_urgent_write_ = false;
   bool is_polling_ = false;
   bool has_write_failed_ = false;
+  bool may_have_notice_ = false;  // According to the last batch.
 };
 
 }  // namespace moeserve

@@ -227,7 +227,8 @@ absl::StatusOr<std::optional<int64_t>> FindDeletionTime(
 }
 
 template <typename Range>
-BatchResult RecordProgressRange(Connection& connection, const Range& items) {
+BatchResult RecordProgressRange(Connection& connection, const Range& items,
+                                std::optional<LeaseId> lease_id) {
   using Item = const wire::RequestProgress&;
   Parameters parameters;
   parameters.AddArray(items, &wire::RequestProgress::request_id)
@@ -246,8 +247,9 @@ BatchResult RecordProgressRange(Connection& connection, const Range& items) {
                 })
       .AddArray(items, [](Item item) { return Bytes{item.error_code()}; })
       .AddArray(items, [](Item item) { return Bytes{item.error_message()}; });
+  if (lease_id) parameters.Add(*lease_id);
   return CallBatchFunction(connection, "record_progress", parameters,
-                           items.size());
+                           items.size() + (lease_id ? 1 : 0));
 }
 
 }  // namespace
@@ -369,13 +371,12 @@ absl::StatusOr<bool> ReleaseOrphanedClaims(
 
 BatchResult RecordProgress(Connection& connection,
                            std::span<const wire::RequestProgress> items) {
-  return RecordProgressRange(connection, items);
+  return RecordProgressRange(connection, items, std::nullopt);
 }
 
-BatchResult RecordProgress(
-    Connection& connection,
-    const google::protobuf::RepeatedPtrField<wire::RequestProgress>& items) {
-  return RecordProgressRange(connection, items);
+BatchResult RecordProgress(Connection& connection,
+                           const wire::OwnerCall& call) {
+  return RecordProgressRange(connection, call.progress(), call.lease_id());
 }
 
 BatchResult ReplayDeliveries(Connection& connection,

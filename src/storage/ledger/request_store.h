@@ -79,9 +79,9 @@ absl::StatusOr<bool> ReleaseOrphanedClaims(
 // Only settlements that were not superseded have an entry.
 BatchResult RecordProgress(postgres::Connection& connection,
                            std::span<const wire::RequestProgress> items);
-BatchResult RecordProgress(
-    postgres::Connection& connection,
-    const google::protobuf::RepeatedPtrField<wire::RequestProgress>& items);
+// Has one more entry, which is present if the lease of `call` has a notice.
+BatchResult RecordProgress(postgres::Connection& connection,
+                           const wire::OwnerCall& call);
 BatchResult ReplayDeliveries(postgres::Connection& connection,
                              std::span<const SpoolRecord> items);
 BatchResult CancelRequests(postgres::Connection& connection,

@@ -89,7 +89,8 @@ END $$;
 
 -- Decodes and executes the RequestProgress items of owner.proto. Each holds the
 -- tokens from its start position on. Returns a row for each settlement that was
--- not superseded.
+-- not superseded, and one with the number after the last item if the lease
+-- `owner_lease_id` has a notice.
 --
 -- Starting a statement costs more than updating a row, so the plain items, which
 -- continue a running stream of their owner, share their statements. The first one
@@ -97,13 +98,14 @@ END $$;
 -- the loop. Those include a row that changed while it waited.
 CREATE OR REPLACE FUNCTION record_progress(
   ids text[], epochs integer[], start_positions integer[], suffixes bytea[],
-  statuses text[], codes bytea[], messages bytea[])
+  statuses text[], codes bytea[], messages bytea[], owner_lease_id bigint DEFAULT NULL)
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   plain_numbers bigint[];
   settled_numbers bigint[];
   settled_ids text[];
   outcomes request_outcome[];
+  has_notice boolean;
   item record;
 BEGIN
   PERFORM require_replication();
@@ -139,9 +141,11 @@ BEGIN
          array_agg(number) FILTER (WHERE is_settled),
          array_agg(id) FILTER (WHERE is_settled),
          array_agg(ROW(id, token_count, status, codes[number], messages[number])
-                     ::request_outcome) FILTER (WHERE is_settled)
-    INTO plain_numbers, settled_numbers, settled_ids, outcomes
+                     ::request_outcome) FILTER (WHERE is_settled),
+         EXISTS (SELECT FROM notices WHERE notices.lease_id = owner_lease_id)
+    INTO plain_numbers, settled_numbers, settled_ids, outcomes, has_notice
     FROM written WHERE is_plain;
+  IF has_notice THEN RETURN NEXT build_refusal(cardinality(ids) + 1, 'notice'); END IF;
   IF settled_ids IS NOT NULL THEN
     DELETE FROM grants WHERE request_id = ANY (settled_ids)
       AND epoch = epochs[settled_numbers[array_position(settled_ids, request_id)]];

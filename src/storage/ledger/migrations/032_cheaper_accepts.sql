@@ -1,1 +1,1 @@
--- Only functions have changed.
+DROP FUNCTION IF EXISTS record_progress;
