@@ -101,15 +101,17 @@ void LedgerLoad::SendDueOperations() {
 
 // Continues the tenant's last conversation if that fits the drawn length, which
 // is so for about 40%. Other prompts share 40% of their tokens, as in `peak`.
-// The prefix cache has both.
+// The prefix cache has each conversation, and a random part of a shared prefix.
 PrefixQuery LedgerLoad::DrawPrompt(TenantId tenant_id) {
   const size_t token_count =
       DrawTokenCount(kMeanPromptTokenCount, kMaxPromptTokenCount, random_);
   std::vector<TokenId> prompt = std::exchange(histories_[tenant_id], {});
+  int hit_token_count = static_cast<int>(prompt.size()) - 1;
   if (prompt.empty() || prompt.size() >= token_count) {
     prompt.assign(token_count * 2 / 5, static_cast<TokenId>(tenant_id));
+    hit_token_count = static_cast<int>(
+        std::min<size_t>(prompt.size(), random_() % (2 * prompt.size())));
   }
-  const int hit_token_count = static_cast<int>(prompt.size()) - 1;
   const auto first = tokens_.begin() +
                      static_cast<ptrdiff_t>(random_() % (tokens_.size() / 2));
   std::copy_n(first, token_count - prompt.size(), std::back_inserter(prompt));

@@ -41,6 +41,7 @@ constexpr size_t kLoginDefaultsMigration = 22;
 constexpr const char* kSessionSettings = R"(
   SET enable_seqscan = off;
   SET enable_bitmapscan = off;
+  SET enable_memoize = off;
   SET plan_cache_mode = force_generic_plan;
   SET jit = off;
   SET work_mem = '32MB';

@@ -31,77 +31,93 @@ RETURNS bytea LANGUAGE sql IMMUTABLE
 CREATE OR REPLACE FUNCTION count_hashed_pages(page_hashes bytea)
 RETURNS integer LANGUAGE sql IMMUTABLE RETURN length(page_hashes) / 6 - 1;
 
--- Returns the leading pages of a block that the prompt of a recent request with a bill
--- also has, or NULL for under `min_page_count`. It passes at most 256 other requests in
--- each direction.
-CREATE OR REPLACE FUNCTION count_paid_pages(tenant bigint, block_hashes bytea,
-                                            min_page_count integer)
-RETURNS integer LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  low bytea := substr(block_hashes, 1, 6 * (min_page_count + 1));
-  high bytea := low || '\xffffffffffffff'::bytea;
-BEGIN
-  RETURN greatest(
-    (SELECT count_common_elements(page_hashes, block_hashes, 6)
-     FROM (SELECT id, page_hashes FROM prompt_prefixes
-           WHERE tenant_id = tenant AND page_hashes >= low AND page_hashes < block_hashes
-           ORDER BY page_hashes DESC LIMIT 256) AS neighbors
-     WHERE is_recently_paid(id) LIMIT 1),
-    (SELECT count_common_elements(page_hashes, block_hashes, 6)
-     FROM (SELECT id, page_hashes FROM prompt_prefixes
-           WHERE tenant_id = tenant AND page_hashes >= block_hashes AND page_hashes < high
-           ORDER BY page_hashes LIMIT 256) AS neighbors
-     WHERE is_recently_paid(id) LIMIT 1)) - 1;
-END $$;
+-- Starting a statement costs more than ten index probes. So PostgreSQL inlines the
+-- functions in SQL into one plan for a batch, and few prompts need the one in PL/pgSQL.
 
-CREATE OR REPLACE FUNCTION is_recently_paid(request_id text)
-RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN EXISTS (
-    SELECT FROM streams JOIN requests USING (id)
-    WHERE id = request_id AND count_recorded_tokens(requests, streams) > 0
-      AND (ended_at < now() - get_prefix_lifetime()) IS NOT TRUE);
-END $$;
+-- Returns a row if the request has a bill, and runs or has ended within the lifetime.
+CREATE OR REPLACE FUNCTION find_recent_bill(request_id text)
+RETURNS SETOF boolean LANGUAGE sql STABLE AS $$
+  SELECT true FROM streams JOIN requests USING (id)
+  WHERE id = request_id AND count_recorded_tokens(requests, streams) > 0
+    AND (ended_at < now() - get_prefix_lifetime()) IS NOT TRUE
+  OFFSET 0
+$$;
+
+-- Returns the leading pages of a prompt that the prompt of a recent request with a bill
+-- also has, if they exceed `known_count` tokens. In each block, it passes at most 256
+-- other requests in each direction.
+CREATE OR REPLACE FUNCTION count_paid_pages(tenant bigint, prompt_hashes bytea,
+                                            known_count integer)
+RETURNS SETOF integer LANGUAGE sql STABLE AS $$
+  SELECT 128 * block_index + hash_count - 1
+  FROM generate_series((count_hashed_pages(prompt_hashes) - 1) / 128, known_count / 8192, -1)
+         WITH ORDINALITY AS blocks (block_index, number),
+    LATERAL (
+      SELECT block_hashes,
+             substr(block_hashes, 1, 6 * (greatest(known_count / 64 - 128 * block_index, 0) + 2))
+      FROM (SELECT get_block_hashes(prompt_hashes, block_index)) AS block (block_hashes)
+      OFFSET 0) AS bounds (block_hashes, low),
+    LATERAL (
+      SELECT max(count_common_elements(page_hashes, block_hashes, 6))
+      FROM (VALUES (true), (false)) AS directions (is_backward), LATERAL (
+        SELECT page_hashes FROM (
+          (SELECT id, page_hashes FROM prompt_prefixes
+           WHERE is_backward AND tenant_id = tenant
+             AND page_hashes >= low AND page_hashes < block_hashes
+           ORDER BY page_hashes DESC LIMIT 256)
+          UNION ALL
+          (SELECT id, page_hashes FROM prompt_prefixes
+           WHERE NOT is_backward AND tenant_id = tenant AND page_hashes >= block_hashes
+             AND page_hashes < low || '\xffffffffffffff'::bytea
+           ORDER BY page_hashes LIMIT 256)) AS neighbors, find_recent_bill(neighbors.id)
+        LIMIT 1) AS paid_neighbor) AS common (hash_count)
+  WHERE known_count / 64 < count_hashed_pages(prompt_hashes) AND hash_count IS NOT NULL
+  ORDER BY number LIMIT 1
+$$;
+
+-- Returns the longest key of the tenant that starts the first `max_count` tokens of
+-- `prompt`. For each page, the greatest stem up to the prompt's shows by what they have
+-- in common the longest one that can exist.
+CREATE OR REPLACE FUNCTION find_longest_key(
+  tenant bigint, prompt_hashes bytea, prompt bytea, max_count integer)
+RETURNS TABLE (key_hashes bytea, key_stem bytea, key_token_count integer)
+LANGUAGE sql STABLE AS $$
+  SELECT hashes, substr(bound, 1, 4 * stem_count), 64 * page + stem_count
+  FROM generate_series(max_count / 64, 0, -1) WITH ORDINALITY AS pages (page, number),
+    LATERAL (
+      SELECT substr(prompt_hashes, 6 * 128 * (page / 128) + 1, 6 * (page % 128 + 1)),
+             substr(prompt, 256 * page + 1, least(4 * max_count - 256 * page, 256))
+      OFFSET 0) AS bounds (hashes, bound),
+    LATERAL (
+      SELECT stem FROM prompt_prefixes
+      WHERE tenant_id = tenant AND page_hashes = hashes AND stem <= bound
+      ORDER BY stem DESC LIMIT 1) AS greatest_row,
+    LATERAL (
+      SELECT stem_count
+      FROM generate_series(count_common_elements(greatest_row.stem, bound, 4), 0, -1)
+             WITH ORDINALITY AS stems (stem_count, number)
+      WHERE (SELECT true FROM prompt_prefixes
+             WHERE tenant_id = tenant AND page_hashes = hashes
+               AND stem = substr(bound, 1, 4 * stem_count) LIMIT 1)
+      ORDER BY number LIMIT 1) AS longest_stem
+  ORDER BY number LIMIT 1
+$$;
 
 -- Returns the recent requests whose prompt, without its suffix, starts `prompt`, as
 -- PrefixMatch. It omits those that have ended and match at most `known_count` tokens, or
--- the paid ones of an earlier row. The last row may be that of count_paid_pages().
---
--- The greatest stem up to a bound is either a prefix of the bound, or shows by what they
--- have in common the longest prefix that can exist. So the loop visits the prefixes from
--- the longest on. One statement passes all pages without such a stem, because starting a
--- statement costs more than ten index probes.
-CREATE OR REPLACE FUNCTION match_prompt(
-  item_number bigint, tenant bigint, prompt_hashes bytea, prompt bytea, known_count integer)
+-- the paid ones of an earlier row. It visits them from the longest key on, which is given.
+CREATE OR REPLACE FUNCTION match_earlier_prompts(
+  item_number bigint, tenant bigint, prompt_hashes bytea, prompt bytea, known_count integer,
+  key bytea, stem_key bytea, stem_end integer)
 RETURNS SETOF prefix_match LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  max_count integer := length(prompt) / 4;  -- Of the tokens of the next key.
-  page_count integer;
   row_budget integer := 256;  -- Each 4 KiB that is returned counts as a row.
   miss_budget integer := 8;  -- Of stems that have no row with a matching suffix.
   is_last_group boolean := false;
-  key bytea;
-  stem_key bytea;
   other record;
-  stem_end integer;
   result prefix_match;
 BEGIN
   LOOP
-    SELECT 64 * page + count_common_elements(stem, substr(prompt, 256 * page + 1, 256), 4),
-           page_hashes, stem
-      INTO stem_end, key, stem_key
-      FROM generate_series(max_count / 64, 0, -1) WITH ORDINALITY AS pages (page, number),
-        LATERAL (
-          SELECT page_hashes, stem FROM prompt_prefixes
-          WHERE tenant_id = tenant
-            AND page_hashes = substr(prompt_hashes, 6 * 128 * (page / 128) + 1,
-                                     6 * (page % 128 + 1))
-            AND stem <= substr(prompt, 256 * page + 1, least(4 * max_count - 256 * page, 256))
-          ORDER BY stem DESC LIMIT 1) AS greatest_row
-      ORDER BY number LIMIT 1;
-    EXIT WHEN NOT FOUND;
-    max_count := stem_end;
-    CONTINUE WHEN 4 * (stem_end % 64) < length(stem_key);
     FOR other IN
       SELECT id, suffix, choice_count, spooled_tokens, spooled_hash, state.*
       FROM (SELECT * FROM prompt_prefixes
@@ -158,20 +174,23 @@ BEGIN
     END LOOP;
     miss_budget := miss_budget - (NOT FOUND)::integer;
     EXIT WHEN is_last_group OR row_budget <= 0 OR miss_budget = 0 OR stem_end = 0;
-    max_count := stem_end - 1;
-  END LOOP;
-  FOR block_index IN REVERSE (count_hashed_pages(prompt_hashes) - 1) / 128
-                             .. known_count / (64 * 128) LOOP
-    EXIT WHEN known_count / 64 >= count_hashed_pages(prompt_hashes);
-    page_count := 128 * block_index + count_paid_pages(
-      tenant, get_block_hashes(prompt_hashes, block_index),
-      greatest(known_count / 64 - 128 * block_index, 0) + 1);
-    CONTINUE WHEN page_count IS NULL;
-    result := ROW(item_number, 64 * page_count, 64 * page_count, 1, NULL, NULL, NULL, NULL, NULL);
-    RETURN NEXT result;
-    RETURN;
+    SELECT * INTO key, stem_key, stem_end
+      FROM find_longest_key(tenant, prompt_hashes, prompt, stem_end - 1);
+    EXIT WHEN NOT FOUND;
   END LOOP;
 END $$;
+
+-- Returns the rows of match_earlier_prompts(), and that of count_paid_pages().
+CREATE OR REPLACE FUNCTION match_prompt(
+  item_number bigint, tenant bigint, prompt_hashes bytea, prompt bytea, known_count integer)
+RETURNS SETOF prefix_match LANGUAGE sql STABLE AS $$
+  SELECT result.* FROM find_longest_key(tenant, prompt_hashes, prompt, length(prompt) / 4),
+    match_earlier_prompts(item_number, tenant, prompt_hashes, prompt, known_count,
+                          key_hashes, key_stem, key_token_count) AS result
+  UNION ALL
+  SELECT item_number, 64 * page_count, 64 * page_count, 1, NULL, NULL, NULL, NULL, NULL
+  FROM count_paid_pages(tenant, prompt_hashes, known_count) AS page_count
+$$;
 
 -- Deletes the rows of the requests that ended a lifetime ago, except those that can be
 -- resumed. All rows are deleted with their payload at the latest.
