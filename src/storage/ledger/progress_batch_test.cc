@@ -4,6 +4,7 @@
 
 #include "storage/ledger/ledger_fixture_testing.h"
 #include "storage/ledger/open_transaction_testing.h"
+#include "storage/ledger/owner_call.h"
 #include "storage/ledger/request_store.h"
 #include "storage/ledger/schema.h"
 
@@ -52,6 +53,24 @@ class ProgressBatchTest : public LedgerTest {
     });
   }
 };
+
+TEST_F(ProgressBatchTest, ReplyShowsWhetherTheLeaseHasANotice) {
+  Gateway& gateway = AddGateway();
+  const Ownership ownership = Accept(gateway);
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  ASSERT_OK(connection.ExecuteScript(
+      "INSERT INTO notices (lease_id, request_id, epoch, is_superseded) "
+      "VALUES (1, 'id', 1, false)"));
+  wire::OwnerCall call;
+  *call.add_progress() = MakeItem(ownership, 0, 2);
+
+  for (const LeaseId lease_id : {1, 2}) {
+    call.set_lease_id(lease_id);
+    ASSERT_OK_AND_ASSIGN(const auto reply, ExecuteOwnerCall(connection, call));
+    EXPECT_EQ(reply.has_no_notice(), lease_id == 2);
+    EXPECT_TRUE(reply.settled().empty());
+  }
+}
 
 TEST_F(ProgressBatchTest, MixedBatchAndItsRepeatBillEachTokenOnce) {
   Gateway& gateway = AddGateway();
