@@ -314,8 +314,8 @@ void RequestOwner::Poll(TimePoint now) {
   const bool should_renew = channel_.GetRenewalAge(now) >= renewal_interval_;
   // A batch reports whether there is a notice, which saves a transaction.
   const bool needs_notices =
-      !requests_.empty() && (may_have_notice_ || !HasDueWrite(now) ||
-                             channel_.IsInDoubt());
+      !requests_.empty() &&
+      (may_have_notice_ || !HasDueWrite(now) || channel_.IsInDoubt());
   if (is_polling_ || (!should_renew && !needs_notices)) return;
   is_polling_ = true;
   const auto call = std::make_shared<wire::OwnerCall>(
