@@ -95,42 +95,48 @@ class WeightPrefetcher {
       const std::span<const std::byte> late = Take(-distance_);
       Prefetch(late.data(), late.size());
     }
-    const uint32_t size =
-        std::max<ptrdiff_t>(0, panel.prefetch_distance - distance_);
+    target_distance_ = panel.prefetch_distance;
+    remaining_pass_count_ = pass_count;
     step_count_ = step_count;
-    step_size_ =
-        std::min(max_step_size,
-                 static_cast<uint32_t>(size + pass_count * step_count - 1) /
-                     (pass_count * step_count));
+    max_pass_size_ = max_step_size * step_count;
   }
 
+  // A pass prefetches contiguous weights, so a short one leaves more to the
+  // panel's later passes. The next panel may have no arithmetic to hide them.
   PrefetchRange StartPass() {
-    const size_t size = step_size_ * step_count_;
-    const std::span<const std::byte> range = Take(size);
-    return {range.data(), range.size() == size
-                              ? step_size_
-                              : DivideRoundingUp(range.size(), step_count_)};
+    uint32_t size = std::max<ptrdiff_t>(0, target_distance_ - distance_);
+    size /= remaining_pass_count_--;
+    if (remaining_pass_count_ > 0 && range_.size() < size + size / 2)
+      size = range_.size();
+    const std::span<const std::byte> range =
+        Take(std::min(size, max_pass_size_));
+    return {
+        range.data(),
+        (static_cast<uint32_t>(range.size()) + step_count_ - 1) / step_count_};
   }
 
  private:
   // Returns the next contiguous weights, at most `size` bytes.
   std::span<const std::byte> Take(size_t size) {
-    if (range_.empty() && ranges_.size() > 1) {
-      ranges_ = ranges_.subspan(1);
-      range_ = ranges_[0];
-    }
     const std::span<const std::byte> taken =
         range_.first(std::min(size, range_.size()));
     range_ = range_.subspan(taken.size());
     distance_ += taken.size();
+    if (range_.empty() && ranges_.size() > 1) {
+      ranges_ = ranges_.subspan(1);
+      range_ = ranges_[0];
+    }
     return taken;
   }
 
   std::span<const std::span<const std::byte>> ranges_;
   std::span<const std::byte> range_;  // The rest of ranges_[0].
   ptrdiff_t distance_ = 0;  // The prefetched bytes after the current panel.
-  size_t step_count_ = 0;
-  size_t step_size_ = 0;
+  ptrdiff_t target_distance_ = 0;  // For the end of the current panel.
+  // Divisions of 32 bits are faster.
+  uint32_t remaining_pass_count_ = 0;
+  uint32_t step_count_ = 0;
+  uint32_t max_pass_size_ = 0;
 };
 
 }  // namespace moeserve
