@@ -141,8 +141,10 @@ void LayerBatch::RunPart(const ExpertTaskPlan::PartTask& task) {
       kernels_.run_expert_part(shape_, invocations[0], part, activations);
     });
   }
-  thread_local ScratchArray<float> scratch;
-  float* const results = scratch.Reserve(kMaxBatchSize * row_size);
+  // An urgent task can preempt a background task inside the kernel.
+  thread_local std::array<ScratchArray<float>, 2> scratch;
+  float* const results =
+      scratch[TaskPool::IsInBackgroundTask()].Reserve(kMaxBatchSize * row_size);
   if (!TaskPool::RunRepeatable([&] {
         kernels_.run_expert_part(shape_, invocation, part, results);
       })) {

@@ -2,7 +2,9 @@
 
 #include <memory>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/prefetch.h"
+#include "base/task_pool.h"
 #include "model/kernels/panel_schedule.h"
 #include "model/kernels/scratch_array.h"
 
@@ -274,7 +276,12 @@ void RunPanels(ExpertShape shape, std::span<const ExpertInvocation> invocations,
     std::array<BatchRunner, PanelSchedule::kQueueCount> runners;
   };
   // On the heap, or every thread would have one for each instruction set.
-  thread_local const auto state = std::make_unique<State>();
+  // The second is for an urgent task that has preempted this function.
+  thread_local std::array<std::unique_ptr<State>, 2> states;
+  thread_local int active_state_count = 0;
+  auto& state = states[active_state_count++];
+  const absl::Cleanup release_state = [] { --active_state_count; };
+  if (!state) state = std::make_unique<State>();
   auto& [schedule, runners] = *state;
   for (const ExpertInvocation& invocation : invocations) {
     Prefetch(invocation.inputs.data(), invocation.inputs.size_bytes());
@@ -285,8 +292,10 @@ void RunPanels(ExpertShape shape, std::span<const ExpertInvocation> invocations,
   for (int queue = 0; queue < PanelSchedule::kQueueCount; ++queue)
     runners[queue].Start(shape, schedule.GetBatches(queue), range, activations);
   WeightPrefetcher prefetcher(schedule);
-  for (const PanelSchedule::Panel& panel : schedule.panels())
+  for (const PanelSchedule::Panel& panel : schedule.panels()) {
     runners[panel.queue].RunPanel(panel, prefetcher);
+    TaskPool::YieldToUrgentTasks();
+  }
 }
 
 void CombineExpertOutputs(int hidden_size,

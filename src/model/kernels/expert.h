@@ -44,7 +44,8 @@ struct ExpertInvocation {
 
 // Stores the SwiGLU expert's output for each input. A result never depends on
 // the other inputs. The weights of invocations with few rows are read while
-// those with many compute, so a call is fastest with both kinds.
+// those with many compute, so a call is fastest with both kinds. Calls
+// TaskPool::YieldToUrgentTasks(), as does RunExpertPart().
 void RunExperts(ExpertShape shape,
                 std::span<const ExpertInvocation> invocations);
 
