@@ -99,7 +99,10 @@ CoreArbiter::CoreArbiter(const ThreadOptions& options)
     : is_pinned_(options.is_pinned),
       should_poll_(is_pinned_ && options.should_poll),
       cores_(options.cores.empty() ? GetAffinity(0) : options.cores),
-      table_(OpenCoreTable(options)) {
+      table_(OpenCoreTable(options)),
+      idle_policy_(is_pinned_ && !should_poll_
+                       ? IdlePolicy::Create(options.GetWorkerCount())
+                       : nullptr) {
   auto core = cores_.rbegin();
   for (int index = 0; index < options.GetWorkerCount(); ++index) {
     // An unpinned worker has an entry of the private table to itself.
@@ -193,6 +196,7 @@ bool CoreArbiter::WaitForCore(int worker_index) {
     const bool may_assign_core = owner == computing || owner == polling ||
                                  (owner == Owner{} && member_index);
     if (!may_assign_core) {
+      SetWorkerPriority(worker_index, Priority::kUrgent, now);
       if (SleepOrTakeCore(worker, wake_count, now)) break;
     } else if (!member_index) {
       PollOrReleaseCore(worker, owner, now);
@@ -205,6 +209,13 @@ bool CoreArbiter::WaitForCore(int worker_index) {
   }
   worker.task_start_time = Clock::now();
   return has_waited;
+}
+
+void CoreArbiter::SetWorkerPriority(int worker_index, Priority priority,
+                                    TimePoint now) {
+  if (idle_policy_ == nullptr) return;
+  if (priority == Priority::kUrgent) return idle_policy_->Leave(worker_index);
+  idle_policy_->Enter(worker_index, now);
 }
 
 bool CoreArbiter::IsUrgentTaskUnclaimed(int worker_index) const {

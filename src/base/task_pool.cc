@@ -57,7 +57,9 @@ struct RunningTask {
   Duration wait_time{};
 };
 thread_local RunningTask* running_task = nullptr;
-thread_local std::optional<int> current_worker_index;
+// Of a worker's thread, which can also run the tasks of a pool without threads.
+thread_local const TaskPool* worker_pool = nullptr;
+thread_local int current_worker_index = 0;
 // The pool whose event loop this worker is polling.
 thread_local const TaskPool* standby_pool = nullptr;
 
@@ -239,17 +241,18 @@ void TaskPool::WaitUntil(absl::FunctionRef<bool()> is_finished) {
 }
 
 void TaskPool::YieldToUrgentTasks() {
-  if (!IsInBackgroundTask() || !current_worker_index) return;
+  if (!IsInBackgroundTask() || &running_task->pool != worker_pool) return;
   RunningTask& task = *running_task;
   CoreArbiter& arbiter = task.pool.arbiter();
-  if (!arbiter.IsUrgentTaskUnclaimed(*current_worker_index)) return;
+  if (!arbiter.IsUrgentTaskUnclaimed(current_worker_index)) return;
   const TimePoint start_time = Clock::now();
   TaskProgress* const progress = task.is_repeated ? nullptr : task.progress;
   if (progress != nullptr) progress->resume_time = TimePoint::max();
-  arbiter.PassCoreToUrgentTask(*current_worker_index);
+  arbiter.PassCoreToUrgentTask(current_worker_index);
   while (task.pool.TryRunTask(Priority::kUrgent, /*may_block=*/true)) {
   }
   const TimePoint now = Clock::now();
+  arbiter.SetWorkerPriority(current_worker_index, task.priority, now);
   if (progress != nullptr) progress->resume_time = now;
   task.wait_time += now - start_time;
 }
@@ -281,6 +284,7 @@ bool TaskPool::IsRepeatedRun() {
 
 void TaskPool::RunWorker(int worker_index) {
   arbiter_->ConfigureThread(worker_index);
+  worker_pool = this;
   current_worker_index = worker_index;
   std::shared_ptr<QueuedJob> job;  // Kept, so that most tasks need no lock.
   while (true) {
@@ -298,7 +302,8 @@ void TaskPool::RunWorker(int worker_index) {
                             1);
       RunNextTask(*job);
     } else if (is_stopping) {
-      return;
+      return arbiter_->SetWorkerPriority(worker_index, Priority::kUrgent,
+                                         Clock::now());
     }
   }
 }
@@ -394,6 +399,10 @@ void TaskPool::RunTask(QueuedJob& job, int task_index, bool is_repeated) {
       is_repeated, repeat_overdue_task};
   RunningTask* const outer_task = std::exchange(running_task, &task);
   const TimePoint start_time = Clock::now();
+  if (worker_pool == this) {
+    arbiter_->SetWorkerPriority(current_worker_index, task.priority,
+                                start_time);
+  }
   job.job.run_task(task_index);
   running_task = outer_task;
   if (task.is_discarded) {
