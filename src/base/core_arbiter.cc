@@ -196,7 +196,7 @@ bool CoreArbiter::WaitForCore(int worker_index) {
     const bool may_assign_core = owner == computing || owner == polling ||
                                  (owner == Owner{} && member_index);
     if (!may_assign_core) {
-      SetWorkerPriority(worker_index, Priority::kUrgent, now);
+      if (idle_policy_) idle_policy_->Leave(worker_index);
       if (SleepOrTakeCore(worker, wake_count, now)) break;
     } else if (!member_index) {
       PollOrReleaseCore(worker, owner, now);
@@ -213,35 +213,52 @@ bool CoreArbiter::WaitForCore(int worker_index) {
 
 void CoreArbiter::SetWorkerPriority(int worker_index, Priority priority,
                                     TimePoint now) {
+  if (auto& task_priority = workers_[worker_index].core.task_priority;
+      task_priority.load() != priority) {
+    task_priority = priority;
+  }
   if (idle_policy_ == nullptr) return;
   if (priority == Priority::kUrgent) return idle_policy_->Leave(worker_index);
   idle_policy_->Enter(worker_index, now);
 }
 
-bool CoreArbiter::IsUrgentTaskUnclaimed(int worker_index) const {
+bool CoreArbiter::IsPreempted(const Worker& worker) const {
+  return (worker.core.preempted_members &
+          GetMemberBit(table_->member_index())) != 0;
+}
+
+bool CoreArbiter::ShouldPreemptTask(int worker_index) const {
+  const Worker& worker = workers_[worker_index];
   return ready_times_.urgent.load() == TimePoint::min() ||
-         FindOtherUrgentMember(workers_[worker_index]);
+         FindOtherUrgentMember(worker) || IsPreempted(worker);
 }
 
 void CoreArbiter::PassCoreToUrgentTask(int worker_index) {
   Worker& worker = workers_[worker_index];
   CoreTable::Core& core = worker.core;
-  const std::optional<uint8_t> member_index = FindOtherUrgentMember(worker);
   const Owner computing = MakeOwner(CoreState::kComputing);
-  if (!member_index || core.owner.load() != computing) return;
+  const auto try_acquire_core = [&] {
+    Owner owner = core.owner;
+    return owner == computing ||
+           ((owner == MakeOwner(CoreState::kPolling) || owner == Owner{}) &&
+            core.owner.compare_exchange_strong(owner, computing));
+  };
   const CoreTable::MemberMask own_bit = GetMemberBit(table_->member_index());
-  core.preempted_members |= own_bit;
-  const bool is_passed = TransferCore(core, computing, *member_index);
+  if (const auto member_index = FindOtherUrgentMember(worker);
+      member_index && try_acquire_core()) {
+    core.preempted_members |= own_bit;
+    TransferCore(core, computing, *member_index);
+  } else if (!IsPreempted(worker)) {
+    return;
+  }
   const TimePoint deadline = Clock::now() + kOwnerTimeout;
-  while (is_passed && !is_stopping_) {
+  while (true) {
     const uint32_t wake_count = GetFutex(core, table_->member_index());
-    if (Owner owner = core.owner;
-        (owner == MakeOwner(CoreState::kPolling) || owner == Owner{}) &&
-        core.owner.compare_exchange_strong(owner, computing)) {
+    // After the timeout, the task ends without the core.
+    if (is_stopping_ || try_acquire_core() ||
+        !Sleep(worker, wake_count, deadline)) {
       break;
     }
-    // The task then ends without the core, and WaitForCore() takes that.
-    if (!Sleep(worker, wake_count, deadline)) break;
   }
   core.preempted_members &= ~own_bit;
 }
@@ -412,11 +429,18 @@ void CoreArbiter::BorrowCurrentCore() {
   ReturnBorrowedCore();
   const auto worker =
       std::ranges::find(workers_, sched_getcpu(), &Worker::core_index);
-  if (Owner owner;
-      worker != workers_.end() && worker->core.owner.compare_exchange_strong(
-                                      owner, MakeOwner(CoreState::kBorrowed))) {
-    borrowed_worker_ = &*worker;
+  if (worker == workers_.end()) return;
+  CoreTable::Core& core = worker->core;
+  Owner owner = core.owner;
+  const bool is_preemption = owner.state == CoreState::kComputing &&
+                             core.task_priority == Priority::kBackground;
+  if ((owner != Owner{} && !is_preemption) ||
+      !core.owner.compare_exchange_strong(owner,
+                                          MakeOwner(CoreState::kBorrowed))) {
+    return;
   }
+  borrowed_worker_ = &*worker;
+  if (is_preemption) core.preempted_members |= GetMemberBit(owner.member_index);
 }
 
 void CoreArbiter::ReturnBorrowedCore() {
@@ -427,8 +451,10 @@ void CoreArbiter::ReturnBorrowedCore() {
       !worker->core.owner.compare_exchange_strong(owner, {})) {
     return;
   }
-  if (const auto member_index = ChooseMember(*worker, Clock::now()))
-    TransferCore(worker->core, {}, *member_index);
+  const std::optional<uint8_t> member_index =
+      IsPreempted(*worker) ? table_->member_index()
+                           : ChooseMember(*worker, Clock::now());
+  if (member_index) TransferCore(worker->core, {}, *member_index);
 }
 
 bool CoreArbiter::IsOnBorrowedCore() const {

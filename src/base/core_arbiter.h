@@ -50,12 +50,12 @@ class CoreArbiter {
   void SetWorkerPriority(int worker_index, Priority priority, TimePoint now);
 
   // Returns whether a pool on the worker's core has an urgent task that no
-  // thread has claimed.
-  bool IsUrgentTaskUnclaimed(int worker_index) const;
+  // thread has claimed, or an event loop has taken the core from the worker.
+  bool ShouldPreemptTask(int worker_index) const;
 
   // Call it in a background task. If another pool has an unclaimed urgent task,
-  // passes the worker's core to that pool, and blocks until the core returns or
-  // for at most the owner timeout.
+  // passes the worker's core to that pool. Then blocks while the worker is
+  // preempted, for at most the owner timeout.
   void PassCoreToUrgentTask(int worker_index);
 
   // From BeginStop(), WaitForCore() does not block. Call EndStop() when the
@@ -70,8 +70,9 @@ class CoreArbiter {
   void ReleaseEventLoopCore();
 
   // In a pinned pool that does not poll, an event loop that submits an urgent
-  // job on a free core borrows that core, and runs tasks in place of its
-  // worker. The other three methods do nothing except on the thread `id`.
+  // job borrows its current core, if that is free or in a background task, and
+  // runs tasks in place of its worker. The other three methods do nothing
+  // except on the thread `id`.
   void SetEventLoopThread(std::thread::id id) { event_loop_thread_ = id; }
   void BorrowCurrentCore();
   void ReturnBorrowedCore();
@@ -105,6 +106,7 @@ class CoreArbiter {
     return std::this_thread::get_id() == event_loop_thread_;
   }
   CoreTable::MemberMask GetOtherMembers(const Worker& worker) const;
+  bool IsPreempted(const Worker& worker) const;
   void PublishReadyTimes();
   // Returns the member that should run a task on the worker's core, if any.
   std::optional<uint8_t> ChooseMember(const Worker& worker,

@@ -87,6 +87,28 @@ TEST_F(BorrowedCoreTest, EventLoopRunsUrgentJobAndThenReturnsCore) {
   EXPECT_FALSE(pool_.arbiter().IsOnBorrowedCore());
 }
 
+TEST_F(BorrowedCoreTest, EventLoopBorrowsCoreOnlyFromBackgroundTask) {
+  for (const Priority priority : kPriorities) {
+    std::promise<void> started;
+    std::promise<void> released;
+    TaskPool other_pool(options_, "test");
+    const auto run_task = [&](int /*task_index*/) {
+      started.set_value();
+      released.get_future().wait();
+      TaskPool::YieldToUrgentTasks();
+    };
+    other_pool.Submit({1, run_task, {}, priority});
+    started.get_future().wait();
+
+    pool_.arbiter().BorrowCurrentCore();
+
+    EXPECT_EQ(pool_.arbiter().IsOnBorrowedCore(),
+              priority == Priority::kBackground);
+    released.set_value();
+    pool_.arbiter().ReturnBorrowedCore();
+  }
+}
+
 TEST_F(BorrowedCoreTest, OtherPoolTakesCoreFromStoppedEventLoop) {
   pool_.Submit({1, [](int) {}});
   ASSERT_TRUE(pool_.arbiter().IsOnBorrowedCore());

@@ -229,6 +229,7 @@ void TaskPool::SetStandbyTime(TimePoint time) {
 void TaskPool::WaitUntil(absl::FunctionRef<bool()> is_finished) {
   RunningTask* task = running_task;
   while (!is_finished()) {
+    YieldToUrgentTasks();
     const TimePoint start_time = Clock::now();
     const bool has_run_task =
         task != nullptr &&
@@ -244,7 +245,7 @@ void TaskPool::YieldToUrgentTasks() {
   if (!IsInBackgroundTask() || &running_task->pool != worker_pool) return;
   RunningTask& task = *running_task;
   CoreArbiter& arbiter = task.pool.arbiter();
-  if (!arbiter.IsUrgentTaskUnclaimed(current_worker_index)) return;
+  if (!arbiter.ShouldPreemptTask(current_worker_index)) return;
   const TimePoint start_time = Clock::now();
   TaskProgress* const progress = task.is_repeated ? nullptr : task.progress;
   if (progress != nullptr) progress->resume_time = TimePoint::max();
