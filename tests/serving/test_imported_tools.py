@@ -98,6 +98,20 @@ def test_text_marker_starts_calls_only_where_the_grammar_allows_them(tmp_path, s
         assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", None)
 
 
+def test_number_of_the_prompt_keeps_its_exponent(tmp_path, start_cluster):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config(
+        "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))
+    cluster = start_cluster(model_dir=import_checkpoint(checkpoint))
+
+    for text, schema in [("2e-5", {"maximum": 1}), ("8.1e9", {"type": "integer"})]:
+        body = {"prompt": f"It is {text}.", "max_tokens": len(text), "return_token_ids": True}
+        body |= make_format_fields(schema) | force_text(text)
+        choice, = cluster.make_client().complete(body).parse_json()["choices"]
+
+        assert choice["text"] == text
+        assert choice["token_ids"] == cluster.run_reference([body])[0]["token_ids"]
+
+
 @mark_known_issue("a mask cannot tell the integer 8.1e9 from the invalid 8.1")
 def test_integer_may_have_a_fraction_before_its_exponent(tmp_path, start_cluster):
     checkpoint = write_checkpoint(tmp_path / "a", make_config(
@@ -152,6 +166,20 @@ def test_qwen3_format_makes_parallel_calls_and_renders_them(tmp_path, start_clus
         "<|im_start|>assistant\n" + "\n".join(["Yes.", *calls]) + "<|im_end|>\n<|im_start|>user"
         + "\n<tool_response>\n3\n</tool_response>" * len(calls)
         + "<|im_end|>\n<|im_start|>assistant\n")
+
+
+@mark_known_issue("arguments that are invalid for one tool would force the name of another")
+def test_arguments_may_precede_the_name_of_one_of_several_tools(tmp_path, start_cluster):
+    cluster = start_model(tmp_path, start_cluster, "--chat-format=qwen3")
+
+    choice = get_streamed_choice(cluster, {
+        "tools": [*TOOLS, make_tool({"name": "subtract", "parameters": SCHEMA})],
+        "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {ord("a"): 100},
+        "return_token_ids": True})
+
+    assert choice["finish_reason"] == "tool_calls"
+    with check_known_issue():
+        assert spell_tokens(choice["token_ids"]).startswith('<tool_call>\n{"arguments": {')
 
 
 @pytest.mark.parametrize("changes, message", [

@@ -99,7 +99,8 @@ absl::StatusOr<LineResult> VerifyLine(const ReferenceModel& model,
   ASSIGN_OR_RETURN(
       GenerationRequest request,
       ParseVerifiedRequest(model, tokenizer, json::serialize(body)));
-  request.sampling.filter = tokenizer.MakeFilter(request.grammar);
+  request.sampling.filter =
+      tokenizer.MakeFilter(request.grammar, request.prompt);
   ASSIGN_OR_RETURN(
       std::optional<Mismatch> mismatch,
       VerifyTokens(model, request.prompt, request.sampling, tokens, logprobs));
