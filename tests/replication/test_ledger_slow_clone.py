@@ -52,10 +52,11 @@ def test_a_clone_survives_a_backlog_of_wal(start_cluster):
         password = (primary.cluster.data_directory / "secrets/postgres-password").read_text()
         for _ in range(ATTEMPT_COUNT):
             if not standby.data_directory.exists():
-                subprocess.run(
+                result = subprocess.run(
                     ["/usr/bin/python3", "-B", state_directory / "ledger_member/main.py", "clone",
                      f"--connstring=host=127.0.0.1 port={proxy.server_address[1]} "
                      f"user=replicator password={password}"], timeout=TIMEOUT_SECONDS)
+                assert (result.returncode == 0) == standby.data_directory.exists()
         proxy.shutdown()
 
     assert proxy.delay_count > 0
