@@ -183,7 +183,8 @@ TEST(DecimalStateTest, NumberOfThePromptLeadsToNoDeadEndOrInvalidValue) {
     const std::function<void(const DecimalState&, const std::string&)> visit =
         [&](const DecimalState& state, const std::string& text) {
           bool can_continue = state.IsComplete(range);
-          EXPECT_TRUE(!can_continue || test_case.second(std::strtod(text.c_str(), nullptr)))
+          EXPECT_TRUE(!can_continue ||
+                      test_case.second(std::strtod(text.c_str(), nullptr)))
               << text;
           for (const char byte : std::string_view("0123456789.e-")) {
             DecimalState next = state;

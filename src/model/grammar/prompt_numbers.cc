@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <tuple>
 
 #include "absl/strings/ascii.h"
 
@@ -64,7 +65,9 @@ std::vector<PromptNumber> FindPromptNumbers(std::string_view text) {
     if (const std::optional<int> exponent = ParseExponent(rest.substr(size)))
       numbers.push_back({std::string(rest.substr(0, size)), *exponent});
   }
-  std::sort(numbers.begin(), numbers.end());
+  std::ranges::sort(numbers, {}, [](const PromptNumber& number) {
+    return std::tie(number.significand, number.exponent);
+  });
   numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
   return numbers;
 }

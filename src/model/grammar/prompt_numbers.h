@@ -1,7 +1,6 @@
 #ifndef MOESERVE_MODEL_GRAMMAR_PROMPT_NUMBERS_H_
 #define MOESERVE_MODEL_GRAMMAR_PROMPT_NUMBERS_H_
 
-#include <compare>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,7 +9,7 @@ namespace moeserve {
 
 // The magnitude of a number that a prompt spells with an exponent.
 struct PromptNumber {
-  friend auto operator<=>(const PromptNumber&, const PromptNumber&) = default;
+  friend bool operator==(const PromptNumber&, const PromptNumber&) = default;
 
   std::string significand;  // As in JSON, with at most 24 bytes.
   int exponent = 0;
