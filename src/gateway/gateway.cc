@@ -325,19 +325,12 @@ void Gateway::UpdateLagTimer() {
             context_->is_starved ? "starved of CPU time" : "no longer starved",
             responders_->size());
         starvation_start_time_ = now;
-        ReportCapacity();
+        capacity_gossip_->SetState(!CheckHealth(), context_->is_starved);
       });
 }
 
-void Gateway::ReportCapacity() {
-  capacity_gossip_->SetState(
-      /*is_healthy=*/!drain_timer_ && !CheckDependencies() &&
-          IsSharedPortReady(),
-      context_->is_starved);
-}
-
 void Gateway::UpdateShedding() {
-  ReportCapacity();
+  capacity_gossip_->SetState(!CheckHealth(), context_->is_starved);
   if (drain_timer_ || readiness_timer_) return;
   const TimePoint now = Clock::now();
   const bool should_shed = now >= starvation_start_time_ + kSheddingDelay &&
@@ -363,11 +356,6 @@ void Gateway::RejoinSharedPort() {
       listener.ok() ? (*listener)->Start() : listener.status();
   if (!status.ok()) return spdlog::error("{}", std::string(status.message()));
   shared_listener_ = *listener;
-}
-
-bool Gateway::IsSharedPortReady() const {
-  return !readiness_timer_ &&
-         (!shared_listener_ || shared_listener_->is_open());
 }
 
 std::optional<ApiError> Gateway::CheckAvailability(TenantId tenant_id) const {
@@ -410,7 +398,9 @@ std::optional<ApiError> Gateway::CheckHealth() const {
     return MakeUnavailableError(
         "overloaded", "the gateway lacks CPU time, and others have capacity");
   }
-  if (IsSharedPortReady()) return std::nullopt;
+  if (!readiness_timer_ &&
+      !(shared_listener_ && shared_listener_->is_closing()))
+    return std::nullopt;
   return MakeUnavailableError("unavailable", "the shared port is not open yet");
 }
 

@@ -79,11 +79,9 @@ class Gateway {
   void UpdateGauges();
   // Runs the lag timer while the gateway has many streams or is starved.
   void UpdateLagTimer();
-  void ReportCapacity();
   // Starts or stops sending new connections to other gateways.
   void UpdateShedding();
   void RejoinSharedPort();
-  bool IsSharedPortReady() const;  // True without a shared port.
   std::optional<ApiError> CheckAvailability(TenantId tenant_id) const;
   std::optional<ApiError> CheckDependencies() const;
   std::optional<ApiError> CheckHealth() const;

@@ -61,6 +61,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
   }
 
   bool is_open() const { return acceptor_.is_open(); }
+  // True from StartClose() on.
+  bool is_closing() const { return close_timer_.has_value(); }
   uint16_t GetPort() const { return acceptor_.local_endpoint().port(); }
 
  private:
