@@ -6,6 +6,7 @@
 
 #include "base/prefetch.h"
 #include "base/status_macros.h"
+#include "base/task_pool.h"
 #include "model/dense_weights.h"
 #include "model/kernels/expert.h"
 #include "model/kernels/quantize.h"
@@ -19,6 +20,10 @@ static_assert(kMaxExpertCount <= kMaxRouterLogitCount);
 // Rows are processed in tiles, which bounds the scratch memory of a thread and
 // keeps intermediate results in its cache.
 constexpr size_t kTileRowCount = 96;
+// The projections of a smaller tile stay in the L1 cache, but each tile reads
+// the weights again.
+constexpr size_t kSmallTileRowCount = 18;
+constexpr size_t kMaxSmallTileMatrixSize = 256 << 10;
 
 // A product prefetches all of its matrix except the start.
 constexpr size_t kMatrixPrefetchSize = 2048;
@@ -67,9 +72,10 @@ class Scratch {
 
 // Calls run_tile(tile, index of its first row) for each tile.
 template <typename Function>
-void ForEachTile(std::span<const TokenRow> rows, Function run_tile) {
-  for (size_t start = 0; start < rows.size(); start += kTileRowCount) {
-    run_tile(rows.subspan(start, std::min(kTileRowCount, rows.size() - start)),
+void ForEachTile(std::span<const TokenRow> rows, Function run_tile,
+                 size_t tile_size = kTileRowCount) {
+  for (size_t start = 0; start < rows.size(); start += tile_size) {
+    run_tile(rows.subspan(start, std::min(tile_size, rows.size() - start)),
              start);
   }
 }
@@ -87,9 +93,12 @@ AttentionShape GetAttentionShape(const ModelConfig& config) {
 }
 
 std::span<const AttentionRow> GetAttentionRows(
-    std::span<const TokenRow> tile, TileArray<AttentionRow>& storage) {
+    const ModelConfig& config, std::span<const TokenRow> tile,
+    TileArray<AttentionRow>& storage) {
   for (size_t i = 0; i < tile.size(); ++i) {
-    storage[i] = {tile[i].query, tile[i].kv_pages, tile[i].position};
+    storage[i] = {
+        tile[i].query, tile[i].kv_pages, tile[i].position,
+        std::as_bytes(std::span(tile[i].residual, config.hidden_size))};
   }
   return std::span(storage).first(tile.size());
 }
@@ -128,20 +137,30 @@ void NormalizeQueryAndKey(const ModelConfig& config,
   normalize(weights.key_norm, config.kv_head_count);
 }
 
+// Returns where Attend() stores the output of each row: at the end of its
+// query, whose scales leave room for the header.
+std::span<QuantizedVector* const> GetAttentionOutputs(
+    const ModelConfig& config, std::span<const TokenRow> tile,
+    TileArray<QuantizedVector*>& storage) {
+  const size_t offset =
+      GetAttentionShape(config).GetQueryByteSize() -
+      QuantizedVector::GetByteSize(config.head_count * config.head_size);
+  for (size_t i = 0; i < tile.size(); ++i)
+    storage[i] = reinterpret_cast<QuantizedVector*>(tile[i].query + offset);
+  return std::span(storage).first(tile.size());
+}
+
 // Also prefetches `expert_inputs`, which RouteTokens() writes next.
 void AddAttention(const DenseWeights& weights, int layer,
                   std::span<const TokenRow> tile,
                   std::span<const std::byte> expert_inputs) {
   const PackedMatrix& matrix = weights.layers[layer].attention_output;
-  const auto outputs =
-      GetThreadScratch().GetVectors(tile.size(), matrix.shape.column_count);
-  TileArray<AttentionRow> attention_rows;
-  ComputeAttention(GetAttentionShape(weights.config), layer,
-                   GetAttentionRows(tile, attention_rows), outputs);
+  TileArray<QuantizedVector*> outputs;
   PrefetchForWriting(expert_inputs.data(), expert_inputs.size());
   TileArray<float*> residuals;
   for (size_t i = 0; i < tile.size(); ++i) residuals[i] = tile[i].residual;
-  MultiplyMatrixAndAdd(matrix.shape, matrix.bytes, outputs,
+  MultiplyMatrixAndAdd(matrix.shape, matrix.bytes,
+                       GetAttentionOutputs(weights.config, tile, outputs),
                        std::span(residuals).first(tile.size()));
 }
 
@@ -173,8 +192,9 @@ class KernelDecoder final : public Decoder {
   const ModelConfig& config() const override { return weights_->config; }
   void EmbedToken(TokenId token, float* residual) const override;
   void ProjectQkv(int layer, std::span<const TokenRow> rows) const override;
-  void AttendAndRoute(int layer, std::span<const TokenRow> rows,
-                      std::byte* expert_inputs) const override;
+  void Attend(int layer, std::span<const TokenRow> rows) const override;
+  void Route(int layer, std::span<const TokenRow> rows,
+             std::byte* expert_inputs) const override;
   void AddExpertResult(const ExpertInput& input, const ExpertResult& result,
                        float* residual) const override;
   void ComputeLogitSlice(std::span<const TokenRow> rows, int slice_index,
@@ -229,7 +249,8 @@ void KernelDecoder::ProjectQkv(int layer,
   const LayerWeights& layer_weights = weights_->layers[layer];
   const PackedMatrix& matrix = layer_weights.query_key_value;
   Scratch& scratch = GetThreadScratch();
-  ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t /*start*/) {
+  const auto project = [&](std::span<const TokenRow> tile, size_t /*start*/) {
+    TaskPool::YieldToUrgentTasks();
     const auto projections =
         scratch.GetFloatRows(tile.size(), matrix.shape.row_count);
     NormalizeAndMultiply(config(), layer_weights.attention_norm, matrix, tile,
@@ -241,12 +262,27 @@ void KernelDecoder::ProjectQkv(int layer,
     }
     TileArray<AttentionRow> attention_rows;
     StoreQueryKeyValue(GetAttentionShape(config()), weights_->rope_table, layer,
-                       GetAttentionRows(tile, attention_rows), projections);
+                       GetAttentionRows(config(), tile, attention_rows),
+                       projections);
+  };
+  ForEachTile(rows, project,
+              matrix.shape.GetPackedByteSize() <= kMaxSmallTileMatrixSize
+                  ? kSmallTileRowCount
+                  : kTileRowCount);
+}
+
+void KernelDecoder::Attend(int layer, std::span<const TokenRow> rows) const {
+  ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t /*start*/) {
+    TileArray<AttentionRow> attention_rows;
+    TileArray<QuantizedVector*> outputs;
+    ComputeAttention(GetAttentionShape(config()), layer,
+                     GetAttentionRows(config(), tile, attention_rows),
+                     GetAttentionOutputs(config(), tile, outputs));
   });
 }
 
-void KernelDecoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
-                                   std::byte* expert_inputs) const {
+void KernelDecoder::Route(int layer, std::span<const TokenRow> rows,
+                          std::byte* expert_inputs) const {
   const size_t record_size = ExpertRowLayout(config()).input_byte_size();
   ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t start) {
     const std::span records(expert_inputs + start * record_size,

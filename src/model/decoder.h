@@ -61,12 +61,21 @@ class Decoder {
   // Writes each row's query, and its key and value into the KV page.
   virtual void ProjectQkv(int layer, std::span<const TokenRow> rows) const = 0;
 
-  // Adds attention to each residual and writes one ExpertInput record per row,
-  // contiguously, to `expert_inputs`. ProjectQkv() must have run at `layer`
-  // for all positions up to the row's. Adjacent rows with the same `kv_pages`
-  // pointer share the reads of the KV cache.
-  virtual void AttendAndRoute(int layer, std::span<const TokenRow> rows,
-                              std::byte* expert_inputs) const = 0;
+  // Replaces each row's query with the output of its attention, and accesses no
+  // residual. ProjectQkv() must have run at `layer` for all positions up to the
+  // row's. Adjacent rows share the reads of their common KV pages.
+  virtual void Attend(int layer, std::span<const TokenRow> rows) const = 0;
+
+  // Adds the projected outputs of Attend() to the residuals, and writes one
+  // ExpertInput record per row, contiguously, to `expert_inputs`.
+  virtual void Route(int layer, std::span<const TokenRow> rows,
+                     std::byte* expert_inputs) const = 0;
+
+  void AttendAndRoute(int layer, std::span<const TokenRow> rows,
+                      std::byte* expert_inputs) const {
+    Attend(layer, rows);
+    Route(layer, rows, expert_inputs);
+  }
 
   // Completes a layer: adds the gated sum of the experts to `residual`.
   virtual void AddExpertResult(const ExpertInput& input,

@@ -172,15 +172,14 @@ void SimulatedDecoder::ProjectQkv(int /*layer*/,
                          (config_.head_count + 2 * config_.kv_head_count));
 }
 
-void SimulatedDecoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
-                                      std::byte* expert_inputs) const {
+void SimulatedDecoder::Attend(int /*layer*/,
+                              std::span<const TokenRow> rows) const {
   const int query_size = config_.head_count * config_.head_size;
   const double compute_seconds_per_position =
       2 * query_size / kMacsPerSecond +
       config_.head_count * kSoftmaxSecondsPerScore;
   const double read_seconds_per_position =
       2 * config_.kv_head_count * config_.head_size / kKvBytesPerSecond;
-  const ExpertRowLayout layout(config_);
   double seconds = rows.size() * kRowOverheadSeconds;
   int position_count = 0;  // Summed over the adjacent rows of one sequence.
   for (size_t index = 0; index < rows.size(); ++index) {
@@ -191,6 +190,16 @@ void SimulatedDecoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
           (row.position + 1) * read_seconds_per_position,
           std::exchange(position_count, 0) * compute_seconds_per_position);
     }
+  }
+  ChargeCpuSeconds(seconds);
+}
+
+void SimulatedDecoder::Route(int layer, std::span<const TokenRow> rows,
+                             std::byte* expert_inputs) const {
+  const int query_size = config_.head_count * config_.head_size;
+  const ExpertRowLayout layout(config_);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const TokenRow& row = rows[index];
     const auto token = static_cast<TokenId>(row.residual[kTokenElement]);
     const ExpertInput input = layout.GetInput(expert_inputs, index);
     std::ranges::copy(routes_[(layer * kTopicCount + token / kTokensPerTopic) *
@@ -200,7 +209,6 @@ void SimulatedDecoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
     std::ranges::copy(kGates, input.gates.begin());
     input.activation.scale = GetRowTag(token, row.position, layer);
   }
-  ChargeCpuSeconds(seconds);
   ChargeDenseProduct(rows.size(),
                      full_hidden_size_ * (query_size + config_.expert_count));
 }

@@ -40,8 +40,9 @@ class SimulatedDecoder final : public Decoder {
                        std::byte* /*destination*/) const override {}
   void EmbedToken(TokenId token, float* residual) const override;
   void ProjectQkv(int layer, std::span<const TokenRow> rows) const override;
-  void AttendAndRoute(int layer, std::span<const TokenRow> rows,
-                      std::byte* expert_inputs) const override;
+  void Attend(int layer, std::span<const TokenRow> rows) const override;
+  void Route(int layer, std::span<const TokenRow> rows,
+             std::byte* expert_inputs) const override;
   void AddExpertResult(const ExpertInput& input, const ExpertResult& result,
                        float* residual) const override;
   void ComputeLogitSlice(std::span<const TokenRow> rows, int slice_index,

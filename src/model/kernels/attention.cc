@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/prefetch.h"
+#include "base/task_pool.h"
 #include "model/kernels/attention_prefetcher.h"
 #include "model/kernels/layout.h"
 #include "model/kernels/scratch_array.h"
@@ -19,6 +21,17 @@ namespace {
 
 // Bounds the scratch memory of a run.
 constexpr size_t kMaxRunRowCount = 64;
+
+// This many rows take about 10 us for one span.
+constexpr size_t kPreemptionRowCount = 8;
+
+// Returns this thread's T for the priority of its task, because an urgent task
+// can run inside a background one.
+template <typename T>
+T& GetTaskLocal() {
+  thread_local T values[2];
+  return values[TaskPool::IsInBackgroundTask()];
+}
 
 // Returns the count of leading positions that both runs read from the same
 // full pages.
@@ -68,7 +81,15 @@ void AttendRun(AttentionShape shape, int layer, const AttentionRun& run,
           prefetcher.StartSpan(
               run, begin,
               group_size / kHeadCount * Attention::kPrefetchStepsPerPage));
+      // A single row is bound by memory, and would only wait here instead.
+      const bool prefetches_outputs =
+          run.rows.size() > 1 && kv_head + 1 == shape.kv_head_count &&
+          begin + kSpanPositionCount >= run.position_count;
       for (size_t row = 0; row < run.rows.size(); ++row) {
+        if (row % kPreemptionRowCount == 1) TaskPool::YieldToUrgentTasks();
+        const std::span<const std::byte> output = run.rows[row].next_output;
+        if (prefetches_outputs && !output.empty())
+          PrefetchForWriting(output.data(), output.size());
         const int position_count =
             std::min(run.rows[row].position + 1 - begin, kSpanPositionCount);
         if (position_count <= 0) continue;
@@ -107,7 +128,7 @@ void AttendRuns(AttentionShape shape, int layer,
                 std::span<const AttentionRun> runs, KvPrefetcher& prefetcher,
                 QuantizedVector* const* outputs) {
   using State = AttentionState<kHeadSize, kHeadCount>;
-  thread_local ScratchArray<State> scratch;
+  auto& scratch = GetTaskLocal<ScratchArray<State>>();
   const size_t states_per_row = shape.head_count / kHeadCount;
   for (const AttentionRun& run : runs) {
     const size_t state_count = run.rows.size() * states_per_row;
@@ -131,8 +152,8 @@ void ComputeAttention(AttentionShape shape, int layer,
                       std::span<const AttentionRow> rows,
                       std::span<QuantizedVector* const> outputs) {
   if (rows.empty()) return;
-  thread_local std::vector<AttentionRun> runs;
-  thread_local KvPrefetcher prefetcher;
+  auto& runs = GetTaskLocal<std::vector<AttentionRun>>();
+  auto& prefetcher = GetTaskLocal<KvPrefetcher>();
   SplitIntoRuns(rows, runs);
   prefetcher.Reset(
       shape, layer, runs,

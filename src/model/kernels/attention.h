@@ -38,6 +38,8 @@ struct AttentionRow {
   // arbitrary bytes at positions that were not written.
   std::byte* const* kv_pages;
   int position;
+  // What the caller writes after ComputeAttention(), which prefetches it.
+  std::span<const std::byte> next_output = {};
 };
 
 // projections[i] holds the query heads, the key heads and the value heads of
@@ -49,10 +51,11 @@ void StoreQueryKeyValue(AttentionShape shape, const RopeTable& rope_table,
                         std::span<const float* const> projections);
 
 // Stores the causal attention of rows[i], head_count * head_size elements, in
-// outputs[i]. StoreQueryKeyValue() must have run at `layer` for all positions
-// up to the row's. Adjacent rows with the same `kv_pages` pointer share the
-// reads of the KV cache, and adjacent rows with the same leading pages read
-// those from memory once. A result never depends on the other rows.
+// outputs[i], which may overlap the row's query. StoreQueryKeyValue() must have
+// run at `layer` for all positions up to the row's. Adjacent rows with the same
+// `kv_pages` pointer share the reads of the KV cache, and adjacent rows with
+// the same leading pages read those from memory once. A result never depends on
+// the other rows. Calls TaskPool::YieldToUrgentTasks().
 void ComputeAttention(AttentionShape shape, int layer,
                       std::span<const AttentionRow> rows,
                       std::span<QuantizedVector* const> outputs);

@@ -8,6 +8,7 @@
 #include "base/prefetch.h"
 #include "base/task_pool.h"
 #include "model/kernels/instruction_set.h"
+#include "model/kernels/prefetch_level.h"
 #include "model/kernels/scratch_array.h"
 
 namespace moeserve {
@@ -27,7 +28,7 @@ constexpr int kMaxSampleRowsPerTask = 24;
 // The output head and sampling of one row, in the unit of CostModel.
 constexpr double kSampleCost = 15e-6;
 // A larger output head is divided by vocabulary, so that a step reads it once,
-// on all threads. A smaller one stays in the cache, and is divided by rows.
+// on all threads. A smaller one is divided by rows.
 constexpr int64_t kMaxWholeHeadByteCount = 8 << 20;
 // Each slice normalizes all rows again.
 constexpr int64_t kMaxHeadSliceByteCount = 4 << 20;
@@ -58,6 +59,17 @@ int GetTileSize(double row_cost, double task_cost) {
     tile_size /= 2;
   }
   return tile_size;
+}
+
+// Starts to load bytes that another core wrote. A CPU that streams into L2 also
+// has more such misses pending there than in L1.
+void PrefetchSharedBytes(const void* address, size_t size, bool is_written) {
+  if (kStreamPrefetchLevel == CacheLevel::kL1)
+    return (is_written ? PrefetchForWriting : Prefetch)(address, size);
+  const auto* bytes = static_cast<const std::byte*>(address);
+  for (size_t offset = 0; offset < size; offset += 64)
+    PrefetchLine<CacheLevel::kL2>(bytes + offset);
+  asm volatile("");  // Otherwise GCC deletes callers that only prefetch.
 }
 
 // Fills the element of SequenceRequest::prompt_logprobs for `position`.
@@ -254,12 +266,14 @@ void LayerStep::PrepareResiduals(const Segment& segment, int begin,
 // A row's residual and expert result were last touched by other cores.
 void LayerStep::PrefetchRow(const Segment& segment, int row) const {
   const int hidden_size = decoder_.config().hidden_size;
-  PrefetchForWriting(segment.rows[row].residual, hidden_size * sizeof(float));
+  PrefetchSharedBytes(segment.rows[row].residual, hidden_size * sizeof(float),
+                      /*is_written=*/true);
   if (layer_ == 0) return;
   const ExpertResult& result =
       segment.batch->results[segment.batch_row_index + row];
   if (result.combined != nullptr)
-    Prefetch(result.combined, layout_.output_byte_size());
+    PrefetchSharedBytes(result.combined, layout_.output_byte_size(),
+                        /*is_written=*/false);
 }
 
 // Overlaps the cache misses of all rows, one level of pointers at a time.
@@ -284,35 +298,26 @@ void LayerStep::RunDecodeTask(const Task& task) const {
   AttendRepeatably(rows, GetExpertInput(batch_row_indices_[task.begin]));
 }
 
-// Works on copies, because the next layer overwrites `rows`.
+// Works on copies of the queries, because the next layer overwrites them.
 void LayerStep::AttendRepeatably(std::span<const TokenRow> rows,
                                  std::byte* expert_inputs) const {
-  const size_t residual_size = decoder_.config().hidden_size * sizeof(float);
   const size_t query_size = decoder_.GetQueryByteSize();
-  thread_local ScratchArray<std::byte> scratch;
+  // An urgent task can run inside Attend().
+  thread_local ScratchArray<std::byte> scratches[2];
+  auto& scratch = scratches[TaskPool::IsInBackgroundTask()];
   static_assert(kMaxDecodeRowsPerTask <= kKvPagePositionCount);
-  std::byte* bytes =
-      scratch.Reserve(kKvPagePositionCount *
-                      (residual_size + query_size + layout_.input_byte_size()));
-  std::array<TokenRow, kKvPagePositionCount> copies;
+  std::byte* const queries = scratch.Reserve(kKvPagePositionCount * query_size);
+  std::array<TokenRow, kKvPagePositionCount> copy_storage;
+  for (const TokenRow& row : rows)
+    PrefetchSharedBytes(row.query, query_size, /*is_written=*/false);
+  const auto copies = std::span(copy_storage).first(rows.size());
   for (size_t index = 0; index < rows.size(); ++index) {
-    TokenRow& copy = copies[index] = rows[index];
-    copy.residual = reinterpret_cast<float*>(bytes);
-    copy.query = bytes + residual_size;
-    std::memcpy(copy.residual, rows[index].residual, residual_size);
-    std::memcpy(copy.query, rows[index].query, query_size);
-    bytes += residual_size + query_size;
+    copies[index] = rows[index];
+    copies[index].query = queries + index * query_size;
+    std::memcpy(copies[index].query, rows[index].query, query_size);
   }
-  PrefetchForWriting(expert_inputs, rows.size() * layout_.input_byte_size());
-  if (!TaskPool::RunRepeatable([&] {
-        decoder_.AttendAndRoute(layer_, std::span(copies).first(rows.size()),
-                                bytes);
-      })) {
-    return;
-  }
-  std::memcpy(expert_inputs, bytes, rows.size() * layout_.input_byte_size());
-  for (size_t index = 0; index < rows.size(); ++index)
-    std::memcpy(rows[index].residual, copies[index].residual, residual_size);
+  if (TaskPool::RunRepeatable([&] { decoder_.Attend(layer_, copies); }))
+    decoder_.Route(layer_, copies, expert_inputs);
 }
 
 void LayerStep::RunProjectTask(const Task& task) {

@@ -55,8 +55,7 @@ class StragglingDecoder final : public Decoder {
     if (layer + 1 == config().layer_count) race_count_ += straggler_count_;
     decoder_.ProjectQkv(layer, rows);
   }
-  void AttendAndRoute(int layer, std::span<const TokenRow> rows,
-                      std::byte* expert_inputs) const override {
+  void Attend(int layer, std::span<const TokenRow> rows) const override {
     if (layer + 1 == config().layer_count) {
       if (TaskPool::IsRepeatedRun()) {
         ++repeat_count_;
@@ -69,7 +68,11 @@ class StragglingDecoder final : public Decoder {
         --straggler_count_;
       }
     }
-    decoder_.AttendAndRoute(layer, rows, expert_inputs);
+    decoder_.Attend(layer, rows);
+  }
+  void Route(int layer, std::span<const TokenRow> rows,
+             std::byte* expert_inputs) const override {
+    decoder_.Route(layer, rows, expert_inputs);
   }
   void AddExpertResult(const ExpertInput& input, const ExpertResult& result,
                        float* residual) const override {
