@@ -47,6 +47,7 @@ CachedTokenLookup::CachedTokenLookup(RequestContext& context,
 }
 
 void CachedTokenLookup::SendQuery() {
+  query_time_ = Clock::now();
   context_.ledger.MatchPrompt(
       {tenant_id_,
        context_.config.fingerprint,
@@ -86,11 +87,18 @@ void CachedTokenLookup::HandleMatches(const std::vector<PrefixMatch>& matches) {
     if (history.match.recorded_token_count > 0)
       write_delay = kMaxLaterWriteDelay;
   }
-  if (!renewal_age) return Finish(token_count_);
-
   const TimePoint now = Clock::now();
-  const TimePoint renewal_time = now - *renewal_age;
   wait_start_time_ = wait_start_time_.value_or(now);
+  if (!renewal_age) {
+    // The other request may be a concurrent one, so its owner gets no longer.
+    if (query_time_ < *wait_start_time_ + kMaxFirstWriteDelay &&
+        std::ranges::any_of(
+            matches, std::bind_front(&CachedTokenLookup::MayPayForStart, this)))
+      return ScheduleQuery();
+    return Finish(token_count_);
+  }
+
+  const TimePoint renewal_time = now - *renewal_age;
   if (*renewal_age > kMaxPunctualRenewalAge) {
     punctual_start_time_.reset();
   } else if (!punctual_start_time_) {
@@ -105,8 +113,12 @@ void CachedTokenLookup::HandleMatches(const std::vector<PrefixMatch>& matches) {
     return Finish(absl::UnavailableError(
         "the gateway of the previous turn has not committed its bill"));
   }
-  timer_->expires_after(
-      std::max(kMinPrefixQueryInterval, (now - *wait_start_time_) / 4));
+  ScheduleQuery();
+}
+
+void CachedTokenLookup::ScheduleQuery() {
+  timer_->expires_after(std::max(kMinPrefixQueryInterval,
+                                 (Clock::now() - *wait_start_time_) / 4));
   timer_->async_wait([this, timer = std::weak_ptr(timer_)](auto /*error*/) {
     if (!timer.expired()) SendQuery();
   });
@@ -173,6 +185,14 @@ bool CachedTokenLookup::MayGrow(const History& history,
            other.match.matched_token_count > match.matched_token_count &&
            MatchesWholeOutput(other.match);
   });
+}
+
+// Returns true if the first delivery of `match` would raise the count.
+bool CachedTokenLookup::MayPayForStart(const PrefixMatch& match) const {
+  return match.renewal_age && match.recorded_token_count == 0 &&
+         match.matched_token_count >= kPrefixPageTokenCount &&
+         std::min<int>(match.matched_token_count, prompt_.size() - 1) >
+             token_count_;
 }
 
 void CachedTokenLookup::Finish(absl::StatusOr<int> result) {

@@ -14,8 +14,8 @@ namespace moeserve {
 
 // Asks the ledger how many prompt tokens of a new request its tenant has paid
 // for. A client can see tokens before their commit, so the lookup is repeated
-// while the prompt may continue a delivery that is not recorded yet. Destroying
-// it stops it.
+// while the prompt may continue or repeat a delivery that is not recorded yet.
+// Destroying it stops it.
 class CachedTokenLookup {
  public:
   // For the owner of such a delivery to renew its lease.
@@ -39,11 +39,13 @@ class CachedTokenLookup {
   };
 
   void SendQuery();
+  void ScheduleQuery();
   void HandleMatches(const std::vector<PrefixMatch>& matches);
   void AddHistories(const PrefixMatch& match,
                     std::vector<History>& histories) const;
   bool MayGrow(const History& history,
                std::span<const History> histories) const;
+  bool MayPayForStart(const PrefixMatch& match) const;
   void Finish(absl::StatusOr<int> result);
 
   RequestContext& context_;
@@ -51,6 +53,7 @@ class CachedTokenLookup {
   const std::span<const TokenId> prompt_;
   LedgerCallback<int> on_done_;
   int token_count_;
+  TimePoint query_time_;
   std::optional<TimePoint> wait_start_time_;
   // Since when all awaited owners have renewed their leases on schedule.
   std::optional<TimePoint> punctual_start_time_;

@@ -222,7 +222,7 @@ def test_oldest_of_many_answers_to_one_prompt_is_paid_once(start_cluster):
         assert cached_count == 64 + 39
 
 
-@mark_known_issue("a repeat of a prompt does not wait for the bill of the first request")
+@mark_known_issue("a repeat of a prompt waits only 0.3 s for the bill of the first request")
 def test_prompt_that_is_repeated_before_its_commit_is_paid_once(start_cluster):
     cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
                             orchestrator_flag=NO_CACHE_FLAGS)

@@ -28,7 +28,8 @@ struct PrefixQuery {
 
 // A request of the same tenant and model that runs, or has ended in the last 5
 // minutes. The query starts with its prompt, apart from CountSuffixTokens(), or
-// shares whole pages with it. The match then describes only these pages.
+// shares whole pages with it. The match then describes only these pages, and
+// without a recorded token it has the query's length and a `renewal_age` of 0.
 struct PrefixMatch {
   // The last token of an output has had no pass.
   int CountPaidTokens() const {

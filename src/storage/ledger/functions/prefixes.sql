@@ -34,22 +34,23 @@ RETURNS integer LANGUAGE sql IMMUTABLE RETURN length(page_hashes) / 6 - 1;
 -- Starting a statement costs more than ten index probes. So PostgreSQL inlines the
 -- functions in SQL into one plan for a batch, and few prompts need the one in PL/pgSQL.
 
--- Returns a row if the request has a bill, and runs or has ended within the lifetime.
-CREATE OR REPLACE FUNCTION find_recent_bill(request_id text)
-RETURNS SETOF boolean LANGUAGE sql STABLE AS $$
-  SELECT true FROM streams JOIN requests USING (id)
-  WHERE id = request_id AND count_recorded_tokens(requests, streams) > 0
-    AND (ended_at < now() - get_prefix_lifetime()) IS NOT TRUE
+-- Returns whether the request has a bill, if it runs or has ended with one within the
+-- lifetime.
+CREATE OR REPLACE FUNCTION find_recent_request(request_id text)
+RETURNS TABLE (has_bill boolean) LANGUAGE sql STABLE AS $$
+  SELECT count_recorded_tokens(requests, streams) > 0 FROM streams JOIN requests USING (id)
+  WHERE id = request_id AND (ended_at IS NULL OR (
+    count_recorded_tokens(requests, streams) > 0 AND ended_at >= now() - get_prefix_lifetime()))
   OFFSET 0
 $$;
 
--- Returns the leading pages of a prompt that the prompt of a recent request with a bill
--- also has, if they exceed `known_count` tokens. In each block, it passes at most 256
--- other requests in each direction.
-CREATE OR REPLACE FUNCTION count_paid_pages(tenant bigint, prompt_hashes bytea,
-                                            known_count integer)
-RETURNS SETOF integer LANGUAGE sql STABLE AS $$
-  SELECT 128 * block_index + hash_count - 1
+-- Returns the most leading pages of a prompt that the prompt of a recent request also
+-- has, if they exceed `known_count` tokens. In each block, it passes at most 256 other
+-- requests in each direction.
+CREATE OR REPLACE FUNCTION find_shared_pages(tenant bigint, prompt_hashes bytea,
+                                             known_count integer, requires_bill boolean)
+RETURNS TABLE (page_count integer, is_paid boolean) LANGUAGE sql STABLE AS $$
+  SELECT 128 * block_index + hash_count - 1, has_bill
   FROM generate_series((count_hashed_pages(prompt_hashes) - 1) / 128, known_count / 8192, -1)
          WITH ORDINALITY AS blocks (block_index, number),
     LATERAL (
@@ -58,9 +59,9 @@ RETURNS SETOF integer LANGUAGE sql STABLE AS $$
       FROM (SELECT get_block_hashes(prompt_hashes, block_index)) AS block (block_hashes)
       OFFSET 0) AS bounds (block_hashes, low),
     LATERAL (
-      SELECT max(count_common_elements(page_hashes, block_hashes, 6))
+      SELECT count_common_elements(page_hashes, block_hashes, 6) AS hash_count, has_bill
       FROM (VALUES (true), (false)) AS directions (is_backward), LATERAL (
-        SELECT page_hashes FROM (
+        SELECT page_hashes, has_bill FROM (
           (SELECT id, page_hashes FROM prompt_prefixes
            WHERE is_backward AND tenant_id = tenant
              AND page_hashes >= low AND page_hashes < block_hashes
@@ -69,11 +70,20 @@ RETURNS SETOF integer LANGUAGE sql STABLE AS $$
           (SELECT id, page_hashes FROM prompt_prefixes
            WHERE NOT is_backward AND tenant_id = tenant AND page_hashes >= block_hashes
              AND page_hashes < low || '\xffffffffffffff'::bytea
-           ORDER BY page_hashes LIMIT 256)) AS neighbors, find_recent_bill(neighbors.id)
-        LIMIT 1) AS paid_neighbor) AS common (hash_count)
-  WHERE known_count / 64 < count_hashed_pages(prompt_hashes) AND hash_count IS NOT NULL
+           ORDER BY page_hashes LIMIT 256)) AS neighbors, find_recent_request(neighbors.id)
+        WHERE has_bill OR NOT requires_bill LIMIT 1) AS neighbor
+      ORDER BY hash_count DESC, has_bill DESC LIMIT 1) AS common
+  WHERE known_count / 64 < count_hashed_pages(prompt_hashes)
   ORDER BY number LIMIT 1
 $$;
+
+-- Is rarely called, and so stays out of the batch's plan. Returns NULL for no page.
+CREATE OR REPLACE FUNCTION count_paid_pages(tenant bigint, prompt_hashes bytea,
+                                            known_count integer)
+RETURNS integer LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT page_count FROM find_shared_pages(tenant, prompt_hashes, known_count, true));
+END $$;
 
 -- Returns the longest key of the tenant that starts the first `max_count` tokens of
 -- `prompt`. For each page, the greatest stem up to the prompt's shows by what they have
@@ -180,7 +190,8 @@ BEGIN
   END LOOP;
 END $$;
 
--- Returns the rows of match_earlier_prompts(), and that of count_paid_pages().
+-- Returns the rows of match_earlier_prompts(), one for the paid pages, and one for further
+-- pages of a running request without a bill.
 CREATE OR REPLACE FUNCTION match_prompt(
   item_number bigint, tenant bigint, prompt_hashes bytea, prompt bytea, known_count integer)
 RETURNS SETOF prefix_match LANGUAGE sql STABLE AS $$
@@ -188,8 +199,16 @@ RETURNS SETOF prefix_match LANGUAGE sql STABLE AS $$
     match_earlier_prompts(item_number, tenant, prompt_hashes, prompt, known_count,
                           key_hashes, key_stem, key_token_count) AS result
   UNION ALL
-  SELECT item_number, 64 * page_count, 64 * page_count, 1, NULL, NULL, NULL, NULL, NULL
-  FROM count_paid_pages(tenant, prompt_hashes, known_count) AS page_count
+  SELECT item_number, prompt_count, matched_count, recorded_count, renewal_age,
+         NULL, NULL, NULL, NULL
+  FROM find_shared_pages(tenant, prompt_hashes, known_count, false),
+    LATERAL (SELECT 64 * CASE WHEN is_paid THEN page_count
+                              ELSE count_paid_pages(tenant, prompt_hashes, known_count) END
+             OFFSET 0) AS paid (token_count),
+    LATERAL (VALUES (token_count, token_count, 1, NULL::float8),
+                    (length(prompt) / 4, CASE WHEN NOT is_paid THEN 64 * page_count END, 0, 0))
+      AS matches (prompt_count, matched_count, recorded_count, renewal_age)
+  WHERE matched_count IS NOT NULL
 $$;
 
 -- Deletes the rows of the requests that ended a lifetime ago, except those that can be

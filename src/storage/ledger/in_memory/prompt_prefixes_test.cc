@@ -171,6 +171,37 @@ TEST_F(PromptPrefixTest, CountsOnlyRecordedDeliveries) {
   EXPECT_FALSE(FindMatches(MakeQuery(next_turn)).at(0).renewal_age);
 }
 
+TEST_F(PromptPrefixTest, ReportsFurtherPagesOfARunningRequestWithoutABill) {
+  for (const Backend backend : {Backend::kInMemory, Backend::kPostgres}) {
+    StartGateway(backend);
+    const Tokens prompt = DrawTokens(300);
+    const auto diverge_at = [&prompt](int position) {
+      Tokens tokens = prompt;
+      tokens[position] = 7;
+      return tokens;
+    };
+    const auto count_pending_tokens = [&] {
+      int token_count = 0;
+      for (const PrefixMatch& match : FindMatches(MakeQuery(prompt))) {
+        if (!match.renewal_age || match.recorded_token_count > 0) continue;
+        EXPECT_EQ(match.prompt_token_count, 300);
+        token_count = std::max(token_count, match.matched_token_count);
+      }
+      return token_count;
+    };
+    SettleOutput(AcceptPrompt(diverge_at(70)), {1});
+    SettleOutput(AcceptPrompt(diverge_at(260)), {}, RequestStatus::kFailed);
+    const Ownership ownership = AcceptPrompt(diverge_at(200));
+
+    EXPECT_EQ(CountPaidTokens(prompt), 64);
+    EXPECT_EQ(count_pending_tokens(), 192);
+
+    CommitCheckpoint(*gateway_, ownership, 1);
+    EXPECT_EQ(CountPaidTokens(prompt), 192);
+    EXPECT_EQ(count_pending_tokens(), 0);
+  }
+}
+
 TEST_F(PromptPrefixTest, SpoolProvesAnOutputWhoseTokensWereNeverCommitted) {
   StartGateway(Backend::kPostgres);
   const Tokens prompt = DrawTokens(200);

@@ -345,7 +345,12 @@ absl::StatusOr<std::vector<PrefixMatch>> Store::MatchPrompt(
     if (matched_count < prompt_count - CountSuffixTokens(prompt_count)) {
       match.matched_token_count -= matched_count % kPrefixPageTokenCount;
       match.prompt_token_count = match.matched_token_count;
-      if (match.CountPaidTokens() == 0) continue;
+      if (match.matched_token_count == 0) continue;
+      if (match.recorded_token_count == 0) {
+        if (row.has_ended) continue;
+        match.prompt_token_count = static_cast<int>(query.prompt.size());
+        match.renewal_age = Duration::zero();
+      }
     } else if (!row.has_ended && !leases_.IsReplayed(*row.lease_id)) {
       match.renewal_age = leases_.GetRenewalAge(*row.lease_id);
     }
