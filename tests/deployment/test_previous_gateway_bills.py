@@ -19,8 +19,9 @@ SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.001"]
 
 
 @pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs `make build/previous/moeserve`")
-@mark_known_issue("an upgraded orchestrator waits only 0.2 s for a bill")
-def test_next_turn_waits_for_the_late_bill_of_a_previous_gateway(start_cluster):
+@pytest.mark.parametrize("is_merged", [False, pytest.param(True, marks=mark_known_issue(
+    "an upgraded orchestrator waits only 0.2 s unless a turn has the whole previous prompt"))])
+def test_next_turn_waits_for_the_late_bill_of_a_previous_gateway(start_cluster, is_merged):
     cluster = start_cluster(gateways=2, no_restart=True, no_pinning=True,
                             expert_host_flag=SLOW_CALL_FLAGS, orchestrator_flag=NO_ADMISSION_LIMITS)
     previous_client, upgraded_client = cluster.make_client(), cluster.make_client(gateway=1)
@@ -38,7 +39,9 @@ def test_next_turn_waits_for_the_late_bill_of_a_previous_gateway(start_cluster):
             wait_until(lambda: count_requests() > request_count, "the accept")
             with cluster.freeze_postgres():
                 reply = first_turn.result().parse_json()["choices"][0]["token_ids"]
-                body = {"prompt": prompt + reply + MESSAGE, "max_tokens": 1}
+                # In text, the last token of a prompt can merge with its reply.
+                history = prompt[:-1] + [7] + reply[1:] if is_merged else prompt + reply
+                body = {"prompt": history + MESSAGE, "max_tokens": 1}
                 next_turn = executor.submit(next_client.complete, body)
                 time.sleep(1)  # An orchestrator of 0.8.0 waits for 2 s.
         if next_turn.result().status == 503:  # On busy cores, the pause becomes an outage.
@@ -58,4 +61,4 @@ def test_next_turn_waits_for_the_late_bill_of_a_previous_gateway(start_cluster):
             process.kill()
 
     with check_known_issue():
-        assert cached_counts == [279, 279]
+        assert cached_counts == [199 if is_merged else 279] * 2

@@ -36,26 +36,25 @@ def slow_commit_cluster(start_cluster):
 def test_turn_after_a_whole_response_is_cached_on_any_gateway(slow_commit_cluster):
     clients = [slow_commit_cluster.make_client(gateway=index) for index in range(2)]
 
-    # A turn waits only 0.2 s for the pages, which a busy disk can exceed.
-    with slow_commit_cluster.expect_cache_hits(4 * 203):
+    with slow_commit_cluster.expect_cache_hits(8 * 203):
         for index in range(8):
             prompt = [400 + index] * 200
             [choice] = clients[0].complete(BODY | {"prompt": prompt}).parse_json()["choices"]
 
             next_prompt = prompt + choice["token_ids"] + MESSAGE
-            assert count_cached_tokens(clients[min(index, 1)], next_prompt) == 203
+            assert count_cached_tokens(clients[index % 2], next_prompt) == 203
 
 
 def test_prompt_is_cached_from_the_first_streamed_token(slow_commit_cluster):
     clients = [slow_commit_cluster.make_client(gateway=index) for index in range(2)]
 
-    with slow_commit_cluster.expect_cache_hits(2 * 128):
+    with slow_commit_cluster.expect_cache_hits(4 * 128):
         for index in range(4):
             prompt = [400 + index] * 128
             stream = clients[0].open_stream(BODY | {"prompt": prompt, "max_tokens": 3000})
             stream.read_tokens(1)
 
-            assert count_cached_tokens(clients[min(index, 1)], prompt + MESSAGE) == 128
+            assert count_cached_tokens(clients[index % 2], prompt + MESSAGE) == 128
             stream.close()
 
 

@@ -52,7 +52,7 @@ bool PendingPrefixes::ShouldWait(TenantId tenant,
                                  std::span<const TokenId> prompt,
                                  int cached_count, Duration wait_time) const {
   // A shorter prompt cannot contain a history that is cached.
-  if (prompt.size() < kKvPagePositionCount || wait_time >= kWaitTimeout)
+  if (prompt.size() < kKvPagePositionCount || wait_time >= kNextTurnWaitTimeout)
     return false;
   for (auto item = entries_.lower_bound({tenant, nullptr});
        item != entries_.end() && item->first.first == tenant; ++item) {
@@ -63,6 +63,12 @@ bool PendingPrefixes::ShouldWait(TenantId tenant,
     const auto tokens = std::span(sequence->tokens).first(entry.position_count);
     size_t match_count =
         std::ranges::mismatch(prompt, tokens).in1 - prompt.begin();
+    const size_t previous_size = sequence->request.generation.prompt.size();
+    const bool is_next_turn =
+        prompt.size() > previous_size &&
+        std::ranges::equal(prompt.first(previous_size),
+                           sequence->request.generation.prompt);
+    if (!is_next_turn && wait_time >= kWaitTimeout) continue;
     // A repeat of a stream's prompt does not wait for its next checkpoint.
     if (!sequence->is_stopped()) {
       match_count -= match_count % kKvPagePositionCount;

@@ -18,6 +18,9 @@ class PendingPrefixes {
   // About one commit. After it, the request computes the positions again, which
   // does not change its bill.
   static constexpr Duration kWaitTimeout = std::chrono::milliseconds(200);
+  // For a prompt that extends the whole prompt of the pending positions. Its
+  // gateway waits for the same commit, or bills by the hit if it is of 0.8.0.
+  static constexpr Duration kNextTurnWaitTimeout = std::chrono::seconds(2);
 
   explicit PendingPrefixes(PrefixCache& cache) : cache_(cache) {}
 
