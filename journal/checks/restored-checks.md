@@ -15,7 +15,8 @@ A review by a model compared every test of 0.7.0 and 0.8.0. These checks have th
 ## Checks that a fix had emptied
 
 Once the ledger decided `cached_tokens`, eight cases that used the bill as proof of a cache hit passed without a prefix cache (the tester of that fix, a model). They now also require the
-orchestrators' count of hits. Two cases of `test_next_turn.py` require hits for half of their turns, not all: a turn now waits 0.2 s for the pages, not 2 s. Their bills must still be exact.
+orchestrators' count of hits.
 
 `test_a_prompt_is_not_cached_before_its_bill_is_committed` required a repeated prompt to be paid in full after its first gateway was killed. If that gateway's checkpoint had waited in PostgreSQL's socket,
-that was a second payment. It now allows a free prompt only if the first request was billed, and requires the second prefill.
+that was a second payment. It now cancels the first request, and requires exactly the bill that follows from its record, and the second prefill.
+`test_the_prompt_of_a_running_request_without_a_bill_is_not_cached` covers a first request that still runs.

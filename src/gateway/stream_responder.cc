@@ -23,6 +23,9 @@ constexpr int kMinWriteIntervalPercent = 120;
 constexpr int kMaxWriteIntervalPercent = 170;
 // Replaces a larger or unknown gap limit, to stay far below kMaxTokenGap.
 constexpr Duration kMaxDeferralGapLimit = std::chrono::milliseconds(125);
+// Linux delays an acknowledgement by 40 ms on a reused connection.
+constexpr Duration kFirstAcknowledgementTimeout =
+    std::chrono::milliseconds(100);
 // Lets a client detect a lost machine with a short read timeout.
 constexpr Duration kKeepAliveInterval = std::chrono::seconds(2);
 constexpr std::string_view kKeepAliveComment = ": keep-alive\n\n";
@@ -122,6 +125,31 @@ bool StreamResponder::DeferTokens() {
   return true;
 }
 
+// A client that closes with unread data resets the connection, and its pending
+// acknowledgement is lost. For the first token, that would make the prompt
+// free.
+bool StreamResponder::AwaitFirstAcknowledgement() {
+  if (formatter_->token_count() != 1 || runner_.start_position() > 0 ||
+      runner_.source().is_complete()) {
+    return false;
+  }
+  exchange().Uncork();
+  const TimePoint deadline = last_token_time_ + kFirstAcknowledgementTimeout;
+  if (CountDeliveredTokens() > 0 || Clock::now() >= deadline) {
+    acknowledgement_timer_.reset();
+    exchange().Cork();
+    return false;
+  }
+  if (acknowledgement_timer_) return true;
+  acknowledgement_timer_.emplace(context_.event_loop).expires_at(deadline);
+  acknowledgement_timer_->async_wait(
+      [this, weak_self = weak_from_this()](auto error) {
+        if (!error && !weak_self.expired()) AdvanceUnlessFinished();
+      });
+  exchange().WatchDelivery(delivery_map_.end_offset());
+  return true;
+}
+
 void StreamResponder::WriteTokens() {
   thread_local std::string event;
   TokenSource& source = runner_.source();
@@ -135,6 +163,7 @@ void StreamResponder::WriteTokens() {
       return ScheduleAdvance(formatter_->token_count() <
                              source.recorded_token_count());
     }
+    if (AwaitFirstAcknowledgement()) return;
     event.clear();
     const int position = formatter_->token_count();
     const size_t text_end =

@@ -31,6 +31,9 @@ class StreamResponder : public Responder {
   // Returns true if the unwritten tokens should wait for a further one.
   // Advance() then runs at their deadline.
   bool DeferTokens();
+  // Returns true, and uncorks the exchange, if the second token must wait for
+  // the acknowledgement of the first. Advance() runs when that wait ends.
+  bool AwaitFirstAcknowledgement();
   void WriteTokens();
   void RecordTokenWrite(int position);
   void LimitUnsentTokens();
@@ -51,6 +54,7 @@ class StreamResponder : public Responder {
   // Set if the next token could not be written when it was due.
   std::optional<StreamGapCause> hold_cause_;
   Timer keep_alive_timer_;
+  std::optional<Timer> acknowledgement_timer_;
   std::optional<Timer> deferral_timer_;  // Set while tokens are deferred.
 };
 
