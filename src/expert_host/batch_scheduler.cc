@@ -105,7 +105,7 @@ BatchScheduler::BatchIterator BatchScheduler::FormBatch(Priority priority) {
     batch->replies.push_back(AllocateReply(part, rows));
   }
   batch->computation.emplace(shape_, arena_, layer, std::move(rows),
-                             executor_.worker_count(), kernels_);
+                             executor_.worker_count(), priority, kernels_);
   return batch;
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
+#include <tuple>
 
 #include "base/mapped_memory.h"
 #include "model/kernels/panel_schedule.h"
@@ -12,8 +12,13 @@ namespace {
 
 using Invocation = ExpertTaskPlan::Invocation;
 
-// An urgent batch waits for one task of a background batch.
+// Longer tasks save no CPU time, and an event loop that runs one waits for it.
 constexpr double kMaxTaskSeconds = 160e-6;
+// Threads join an urgent batch at different times. So each of its tasks takes
+// this fraction of a thread's share of the remaining work, unless that is
+// shorter than kMinTaskSeconds. See journal/design/expert-task-sizes.md.
+constexpr int kUrgentTaskDivisor = 2;
+constexpr double kMinTaskSeconds = 30e-6;
 // Each range of an expert's calls reads all weights, so it has at least this
 // many rows, and leaves at least half as many.
 constexpr int kMinRangeRowCount = 24;
@@ -24,18 +29,27 @@ constexpr int kMaxCallCountWithParts = 4096;
 // With fewer rows, a down projection would be bound by reading its weights.
 constexpr int kMinDownRowCount = 18;
 
+// Returns the rows whose arithmetic takes as long as reading the weights.
+double GetRowsPerRead(ExpertCost cost) {
+  return cost.weights_seconds / cost.row_seconds;
+}
+
+int GetThreadIndex(const Invocation& invocation, int thread_count) {
+  return invocation.expert % thread_count;
+}
+
 // Moves about `row_count` rows from `experts`, which are sorted by descending
-// row count, to `task`, and exhausts about `expert_count` of them. Returns the
-// rows moved.
+// time, to `task`, and exhausts about `expert_count` of them. A range of an
+// expert has at least `min_range_size` rows. Returns the rows moved.
 int FillTask(std::span<Invocation>& experts, int row_count, int expert_count,
-             std::vector<Invocation>& task) {
+             int min_range_size, std::vector<Invocation>& task) {
   int free_row_count = row_count;
   while (expert_count > 0) {
     Invocation& largest = experts.front();
     const int row_limit =
         free_row_count - (expert_count - 1) * experts.back().row_count;
     const int range_size =
-        RoundUp(std::max(row_limit, kMinRangeRowCount), kRowMultiple);
+        RoundUp(std::max(row_limit, min_range_size), kRowMultiple);
     if (free_row_count < row_count &&
         row_limit < std::min(largest.row_count, kMinRangeRowCount)) {
       break;
@@ -99,10 +113,54 @@ ExpertTaskPlan PlanParts(std::span<const Invocation> experts, ExpertCost cost) {
   return plan;
 }
 
+// `experts` are sorted as FillTask() requires, and have `row_count` rows.
+ExpertTaskPlan PlanTasks(std::span<Invocation> experts, int row_count,
+                         ExpertCost cost, int thread_count, Priority priority) {
+  const auto count_tasks = [&](double task_seconds) -> int {
+    return std::ceil(std::max(row_count * cost.row_seconds,
+                              experts.size() * cost.weights_seconds) /
+                     task_seconds);
+  };
+  // Equal tasks end together if each thread runs the same number of them.
+  int task_count =
+      RoundUp(count_tasks(std::max(kMaxTaskSeconds, 2 * cost.weights_seconds)),
+              thread_count);
+  const bool is_urgent = priority == Priority::kUrgent;
+  // Ranges as short as the urgent tasks would read a hot expert more often.
+  const int min_range_size =
+      is_urgent ? std::clamp(row_count / std::max(task_count, 1),
+                             kMinRangeRowCount, 2 * kMinRangeRowCount)
+                : kMinRangeRowCount;
+
+  ExpertTaskPlan plan = {.task_begins = {0}};
+  plan.invocations.reserve(experts.size() + task_count);
+  for (; !experts.empty(); task_count = std::max(task_count - 1, 1)) {
+    int min_expert_count = 1;
+    if (is_urgent) {
+      task_count =
+          std::max(task_count, std::min(kUrgentTaskDivisor * thread_count,
+                                        count_tasks(kMinTaskSeconds)));
+      const int hidden_read_count =
+          std::min(experts[0].row_count, min_range_size) / GetRowsPerRead(cost);
+      min_expert_count = std::max(
+          1, std::min<int>(hidden_read_count, experts.size() / thread_count));
+    }
+    row_count -=
+        FillTask(experts, row_count / task_count,
+                 std::max<int>(experts.size() / task_count, min_expert_count),
+                 min_range_size, plan.invocations);
+    plan.task_begins.push_back(plan.invocations.size());
+    plan.thread_indices.push_back(
+        GetThreadIndex(plan.invocations.back(), thread_count));
+  }
+  return plan;
+}
+
 }  // namespace
 
 ExpertTaskPlan PlanExpertTasks(std::span<const int> call_counts,
-                               ExpertCost cost, int thread_count) {
+                               ExpertCost cost, int thread_count,
+                               Priority priority) {
   std::vector<Invocation> called_experts;
   called_experts.reserve(call_counts.size());
   int row_count = 0;
@@ -111,29 +169,18 @@ ExpertTaskPlan PlanExpertTasks(std::span<const int> call_counts,
       called_experts.push_back({expert, row_count, call_counts[expert]});
     row_count += call_counts[expert];
   }
-  std::ranges::sort(called_experts, {}, [](const Invocation& invocation) {
-    return std::pair(-invocation.row_count, invocation.expert);
+  // Up to this many rows take about the same time as one, so those experts are
+  // sorted by their preferred thread, with which they then share a task.
+  const int max_small_row_count = GetRowsPerRead(cost) / 2;
+  std::ranges::sort(called_experts, {}, [&](const Invocation& invocation) {
+    return std::tuple(-std::max(invocation.row_count, max_small_row_count),
+                      GetThreadIndex(invocation, thread_count),
+                      invocation.expert);
   });
   if (cost.weights_seconds > kMaxTaskSeconds &&
       row_count <= kMaxCallCountWithParts)
     return PlanParts(called_experts, cost);
-  const double seconds = std::max(row_count * cost.row_seconds,
-                                  called_experts.size() * cost.weights_seconds);
-  const double max_task_seconds =
-      std::max(kMaxTaskSeconds, 2 * cost.weights_seconds);
-  // Equal tasks end together if each thread runs the same number of them.
-  int task_count = RoundUp(std::ceil(seconds / max_task_seconds), thread_count);
-
-  ExpertTaskPlan plan = {.task_begins = {0}};
-  plan.invocations.reserve(called_experts.size() + task_count);
-  for (std::span experts(called_experts); !experts.empty();
-       task_count = std::max(task_count - 1, 1)) {
-    row_count -= FillTask(experts, row_count / task_count,
-                          std::max<int>(experts.size() / task_count, 1),
-                          plan.invocations);
-    plan.task_begins.push_back(plan.invocations.size());
-  }
-  return plan;
+  return PlanTasks(called_experts, row_count, cost, thread_count, priority);
 }
 
 }  // namespace moeserve

@@ -24,16 +24,17 @@ constexpr int kCombineTaskElementCount = 32 << 10;
 
 LayerBatch::LayerBatch(ExpertShape shape, const WeightArena& arena, int layer,
                        std::vector<BatchRow> rows, int thread_count,
-                       ExpertKernels kernels)
+                       Priority priority, ExpertKernels kernels)
     : shape_(shape),
       kernels_(kernels),
       cost_{
           .row_seconds = shape.GetPackedByteSize() / GetNominalMacsPerSecond(),
           .weights_seconds =
               shape.GetPackedByteSize() / kNominalMemoryBytesPerSecond},
-      rows_(std::move(rows)) {
+      rows_(std::move(rows)),
+      thread_count_(thread_count) {
   GroupRowsByExpert();
-  PlanTasks(arena, layer, thread_count);
+  PlanTasks(arena, layer, priority);
 }
 
 void LayerBatch::GroupRowsByExpert() {
@@ -75,9 +76,9 @@ QuantizedVector* LayerBatch::GetOutput(size_t call_index, int run_index) const {
 }
 
 void LayerBatch::PlanTasks(const WeightArena& arena, int layer,
-                           int thread_count) {
+                           Priority priority) {
   ExpertTaskPlan plan =
-      PlanExpertTasks(expert_call_counts_, cost_, thread_count);
+      PlanExpertTasks(expert_call_counts_, cost_, thread_count_, priority);
   invocations_.reserve(plan.invocations.size());
   for (const auto& [expert, begin, row_count] : plan.invocations) {
     invocations_.push_back({arena.GetWeights(layer, expert).data(),
@@ -85,6 +86,8 @@ void LayerBatch::PlanTasks(const WeightArena& arena, int layer,
                             std::span(outputs_).subspan(begin, row_count)});
   }
   task_begins_ = std::move(plan.task_begins);
+  task_affinity_ = TaskAffinity(plan.thread_indices);
+  claimed_tasks_.resize(plan.thread_indices.size());
   part_tasks_ = std::move(plan.part_tasks);
 }
 
@@ -98,9 +101,12 @@ int LayerBatch::PrepareExpertTasks() {
 
 void LayerBatch::RunExperts(int task_index) {
   if (!part_tasks_.empty()) return RunPart(part_tasks_[task_index]);
+  int& task = claimed_tasks_[task_index];
+  if (!TaskPool::IsRepeatedRun())
+    task = task_affinity_.ClaimTask(kernels_.get_core_index() % thread_count_);
   ComputeOutputs(
-      {invocations_.begin() + task_begins_[task_index],
-       invocations_.begin() + task_begins_[task_index + 1]},
+      {invocations_.begin() + task_begins_[task],
+       invocations_.begin() + task_begins_[task + 1]},
       [this](auto invocations) { kernels_.run_experts(shape_, invocations); });
 }
 

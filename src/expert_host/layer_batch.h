@@ -12,6 +12,7 @@
 #include "base/buffer.h"
 #include "expert_host/expert_kernels.h"
 #include "expert_host/expert_task_plan.h"
+#include "expert_host/task_affinity.h"
 #include "expert_host/weight_arena.h"
 #include "model/expert_row.h"
 #include "model/kernels/expert.h"
@@ -30,7 +31,7 @@ class LayerBatch {
   // Plans the work for `thread_count` threads. The rows' experts must stay warm
   // until both stages have run.
   LayerBatch(ExpertShape shape, const WeightArena& arena, int layer,
-             std::vector<BatchRow> rows, int thread_count,
+             std::vector<BatchRow> rows, int thread_count, Priority priority,
              ExpertKernels kernels = {});
 
   // The first stage. Tasks may run in parallel, but must start in index order.
@@ -58,7 +59,7 @@ class LayerBatch {
 
  private:
   void GroupRowsByExpert();
-  void PlanTasks(const WeightArena& arena, int layer, int thread_count);
+  void PlanTasks(const WeightArena& arena, int layer, Priority priority);
   void RunPart(const ExpertTaskPlan::PartTask& task);
   // Calls `run` with `invocations`, or in a repeated run with copies that have
   // other outputs.
@@ -89,6 +90,10 @@ class LayerBatch {
   std::vector<ExpertInvocation> invocations_;
   // The first invocation of each task, and then the number of invocations.
   std::vector<int> task_begins_;
+  const int thread_count_;
+  TaskAffinity task_affinity_;
+  // By `task_index`, the task of the plan that its first run has claimed.
+  std::vector<int> claimed_tasks_;
   std::vector<ExpertTaskPlan::PartTask> part_tasks_;
   // If the invocations run as parts: the activations of each expert call, and
   // the finished parts of each invocation.

@@ -244,7 +244,8 @@ void SimulatedDecoder::ComputeLogitSlice(std::span<const TokenRow> rows,
 }
 
 ExpertKernels GetSimulatedExpertKernels() {
-  return {SimulateExperts, SimulateExpertPart, SimulateCombination};
+  return {SimulateExperts, SimulateExpertPart, SimulateCombination,
+          [] { return -1; }};
 }
 
 }  // namespace moeserve::simulation

@@ -57,7 +57,8 @@ void InProcessExperts::CallExperts(std::shared_ptr<ExpertBatch> batch,
         reinterpret_cast<const QuantizedVector*>(rows[row].output);
   }
   const auto computation = std::make_shared<LayerBatch>(
-      shape_, arena_, batch->layer, std::move(rows), pool_.worker_count());
+      shape_, arena_, batch->layer, std::move(rows), pool_.worker_count(),
+      batch->priority);
   call_count_ += computation->GetExpertCallCount();
   invocation_count_ += computation->GetInvocationCount();
 
