@@ -48,7 +48,7 @@ the unused end of its id field, which 0.8.0 ignores.
 ## What was deleted
 
 `PrefixCredits` with its part of the fetch and the handoff, the 2 s wait of next turns and the heuristic that recognized them, and the reports of abandoned streams: 249 lines
-of the orchestrator and the protocol, and 190 of tests and the simulation. The wait of 0.2 s, the markers and the transfers stay, because they save a prefill.
+of the orchestrator and the protocol, and 190 of tests and the simulation. The wait of 0.2 s, the markers and the transfers stay, because they save a prefill. A simpler form of the 2 s wait [came back](../bugs/ledger/upgrade-bills-history-again.md).
 
 ## Cost
 
@@ -63,7 +63,7 @@ cores were overloaded. Figures are of the last 20 s. The load now has prompts, o
 | After | 2.9 | 88, 241 ms | 18.0 MB/s |
 | Before | 2.3 | 50, 114 ms | 16.5 MB/s |
 
-**The target of 15% more CPU time is missed**: it is 16 to 32%. A third run after the change was cut off. No run was long enough to expire a row, and `peak` and `multi-turn` were not measured: an alternated run on an idle machine exceeded its time limit, and gave no figure.
+That first version missed the target of 15% more CPU time: it took 16 to 32%. A third run after the change was cut off. No run was long enough to expire a row, and `peak` and `multi-turn` were not measured: an alternated run on an idle machine exceeded its time limit, and gave no figure.
 Most of the increase is the lookup: five index probes in PL/pgSQL for a request, and a statement for every two requests. Its pacing adds up to 36 ms with 36 gateways.
 
 Wrong guesses, all found by load:
@@ -71,3 +71,31 @@ Wrong guesses, all found by load:
 - The first version took over 5 s for a batch. Its load had prompts that were a system prompt and four tokens, each of which a lookup visited, and the request id was in both indexes.
 - Each lookup waited for the standby, as every read of a gateway does, which added 800 commits/s. The accept that follows waits in any case.
 - A limit of four earlier prompts below the known count hid an answer behind five branches of it (the bills tester, a model). Only prompts that do not match count now.
+
+## Fewer statements
+
+**Profile.** With 44 gateways, a batch had 1.5 lookups or 3 accepts, and each started 6 to 8 statements for every request. The profile is flat, and mostly the start of statements. A lookup of a shared prefix went down its pages one statement at a time, six on average.
+
+**Method.** Runs in sequence differed by 50%, because other work loaded the machine. So the versions ran at the same time on the same four cores, each with its own primary and standby, and 4 of the 44 gateways of 1,650 requests/s and 30,000 streams.
+Extra leases gave them the pacing of 44. Half of the shared prefixes missed the cache, and the index began with the short prompts of 5 minutes. Figures are of seconds 15 to 30, so no row expired, and the cores were busy.
+
+| Change, in order | Its own gain, in thousandths of a core; single runs with 6 gateways and no misses |
+|---|---|
+| Lookups are 100 ms apart instead of 40, and their accepts follow at once instead of waiting up to 80 ms more. One statement passes all pages | Lookups: 132 to 82. The median accept with its lookup: 73 to 64 ms |
+| With that, the accepts of a batch share one insert into four tables | Accepts: 145 to 118 |
+| A batch of checkpoints reports whether there is a notice, so a busy gateway polls only to renew its lease. The reply of a relaying gateway of 0.8.0 lacks the flag, which means a poll | A quarter fewer commits. Checkpoints and polls: 13 to 18% less, in the six runs below |
+| The lookups of a batch are one plan, and only a prompt that continues an earlier one starts PL/pgSQL | None that could be measured with 40% of next turns, and not measured alone without them. It bounds the statements for stems, of which a busy tenant's short prompts cause up to 25 |
+| The check of the ledger's identity calls its function only to raise the error | Not measured alone |
+
+| The primary's CPU time, relative to 0.8.0 | Before | After |
+|---|---|---|
+| Shared prefixes only, as in `peak` | 1.34, 1.31, 1.32 | **1.09, 1.05, 1.12** |
+| 40% of next turns | 1.35, 1.36, 1.31 | **1.13, 1.15, 1.12** |
+
+In the runs without next turns, the accept with its lookup had a p99 of 136, 182 and 291 ms, against 140, 193 and 294 before, and 98, 133 and 224 in 0.8.0.
+
+**The cost of 0.8.0 is not reached.** The lookups remain, at a sixth of the primary's time. Doing them inside the accept would save a round trip but not their plan, and a raised count would have to reach the gateway's grant and response. A longer interval would break the soak's limit of 150 ms. Neither was built.
+
+**The wait for a bill** does not reach `peak`: it needs a prompt that begins with the whole prompt of a running request, and 60% of each is random. A shared prefix waits [at most 0.3 s](../bugs/ledger/repeated-prompt-billed-again.md), and rarely. That follows from the workload's code, and was not measured.
+
+**More than 256 answers to one prompt.** With a limit of 8,192, the oldest of 4,097 answers was found, but the request took 57 to 77 ms instead of 25 to 44. Every repeat of a popular prompt would cost the primary that much, so the limit stays. A fix needs an index of the outputs, which is a write for each request.
