@@ -124,6 +124,10 @@ absl::Status ValidateScenario(const Scenario& scenario,
         CheckRange("fraction of steal time", steal.fraction, 1e-4, 0.9));
     RETURN_IF_ERROR(
         CheckRange("burst_s of steal time", steal.burst_s, 1e-5, 10));
+    RETURN_IF_ERROR(CheckRange("start_s of steal time", steal.start_s,
+                               -kMaxSeconds, kMaxSeconds));
+    RETURN_IF_ERROR(CheckRange("duration_s of steal time", steal.duration_s, 0,
+                               2 * kMaxSeconds));
   }
   for (const Stall& stall : scenario.stalls) {
     RETURN_IF_ERROR(CheckRange("worker_index of a stall", stall.worker_index, 0,

@@ -92,28 +92,27 @@ TimePoint Machine::ProcessPackets(double cpu_seconds, double serial_fraction) {
   return start_time + duration;
 }
 
-void Machine::StartStealing(double fraction, Duration mean_burst,
-                            bool has_random_bursts) {
-  mean_steal_interval_ =
-      FromSeconds(ToSeconds(mean_burst) * (1 - fraction) / fraction);
-  has_random_bursts_ = has_random_bursts;
-  mean_steal_burst_ = mean_burst;
+void Machine::ScheduleSteals(TimePoint start_time,
+                             const StealPattern& pattern) {
   for (int index = 0; index < core_count(); ++index)
-    ScheduleSteal(index, mean_burst);
+    ScheduleSteal(index, start_time + pattern.mean_burst, pattern);
 }
 
-void Machine::ScheduleSteal(int core_index, Duration previous_burst) {
-  events_.Schedule(Clock::now() + previous_burst +
-                       events_.DrawExponential(mean_steal_interval_),
-                   [=, this] {
-                     const Duration burst =
-                         has_random_bursts_
-                             ? events_.DrawExponential(mean_steal_burst_)
-                             : mean_steal_burst_;
-                     PreemptCore(core_index, burst);
-                     RepeatStalledTask(cores_[core_index]);
-                     ScheduleSteal(core_index, burst);
-                   });
+void Machine::ScheduleSteal(int core_index, TimePoint min_time,
+                            const StealPattern& pattern) {
+  const TimePoint time =
+      min_time + events_.DrawExponential(
+                     FromSeconds(ToSeconds(pattern.mean_burst) *
+                                 (1 - pattern.fraction) / pattern.fraction));
+  if (time >= pattern.end_time) return;
+  events_.Schedule(time, [=, this] {
+    const Duration burst = pattern.has_random_bursts
+                               ? events_.DrawExponential(pattern.mean_burst)
+                               : pattern.mean_burst;
+    PreemptCore(core_index, burst);
+    RepeatStalledTask(cores_[core_index]);
+    ScheduleSteal(core_index, Clock::now() + burst, pattern);
+  });
 }
 
 // The second run takes no core from other tasks, because it is rare.

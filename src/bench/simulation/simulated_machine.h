@@ -25,6 +25,14 @@ class Machine {
     TimePoint disk_slowdown_end_time;
   };
 
+  // A hypervisor takes each core for `fraction` of the time.
+  struct StealPattern {
+    double fraction = 0;
+    Duration mean_burst{};
+    bool has_random_bursts = false;
+    TimePoint end_time;
+  };
+
   Machine(EventQueue& events, std::string name, int core_count, double speed);
 
   void AddComputeThread(int core_index, Process& process);
@@ -47,9 +55,7 @@ class Machine {
   // time.
   TimePoint ProcessPackets(double cpu_seconds, double serial_fraction);
 
-  // From now on, a hypervisor takes each core for `fraction` of the time.
-  void StartStealing(double fraction, Duration mean_burst,
-                     bool has_random_bursts);
+  void ScheduleSteals(TimePoint start_time, const StealPattern& pattern);
 
   // Returns the time that this machine needs for the charged CPU time.
   Duration GetChargedTime() const;
@@ -79,7 +85,8 @@ class Machine {
   static bool StartWork(Core& core);
   static bool StartComputeTask(Core& core, Priority priority);
   void RepeatStalledTask(Core& core);
-  void ScheduleSteal(int core_index, Duration previous_burst);
+  void ScheduleSteal(int core_index, TimePoint min_time,
+                     const StealPattern& pattern);
 
   EventQueue& events_;
   const std::string name_;
@@ -87,9 +94,6 @@ class Machine {
   std::vector<Core> cores_;
   Duration busy_time_{};
   TimePoint serial_processing_end_time_;
-  Duration mean_steal_burst_{};
-  Duration mean_steal_interval_{};
-  bool has_random_bursts_ = false;
 };
 
 }  // namespace moeserve::simulation

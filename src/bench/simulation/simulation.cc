@@ -51,8 +51,13 @@ void ScheduleFaults(const Scenario& scenario, EventQueue& events,
       if (steal.worker_index != index &&
           steal.worker_index != StealTime::kAllWorkers)
         continue;
-      cluster.GetWorker(index).StartStealing(
-          steal.fraction, FromSeconds(steal.burst_s), steal.has_random_bursts);
+      const TimePoint time = start_time + FromSeconds(steal.start_s);
+      cluster.GetWorker(index).ScheduleSteals(
+          std::max(time, Clock::now()),
+          {.fraction = steal.fraction,
+           .mean_burst = FromSeconds(steal.burst_s),
+           .has_random_bursts = steal.has_random_bursts,
+           .end_time = time + FromSeconds(steal.duration_s)});
     }
   }
   for (const Stall& stall : scenario.stalls)

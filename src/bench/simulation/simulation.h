@@ -19,6 +19,8 @@ struct StealTime {
   int worker_index = kAllWorkers;
   double fraction = 0;
   double burst_s = 0;
+  double start_s = -86400;  // By default, also while the nodes start.
+  double duration_s = 2 * 86400;
   bool has_random_bursts = false;  // Exponential, with a mean of `burst_s`.
 };
 

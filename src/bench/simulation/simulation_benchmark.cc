@@ -164,6 +164,9 @@ void AddFaultFlags(CLI::App& app, Scenario& scenario) {
   AddListFlag<int, double, double>(
       app, "--steal", scenario.steal_times, "WORKER:FRACTION:BURST",
       "Steal time on each core of a worker; -1 is all workers");
+  AddListFlag<int, double, double, double, double>(
+      app, "--steal-episode", scenario.steal_times,
+      "WORKER:FRACTION:BURST:TIME:DURATION", "The same for a limited time");
   AddListFlag<int, double, double>(app, "--stall", scenario.stalls,
                                    "WORKER:DURATION:PERIOD",
                                    "Stop a worker's processes periodically");

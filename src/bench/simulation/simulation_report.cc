@@ -38,7 +38,8 @@ std::string FormatCounters(const SimulationResult& result) {
   const double core_seconds = seconds * result.run.server_cores;
   return fmt::format(
       "cpu: busy_fraction={:.3f} attention={:.3f} experts={:.3f} "
-      "us_per_token={:.0f} controller_cores={:.2f} gateway_cores={:.2f}\n"
+      "us_per_token={:.0f} controller_cores={:.2f} gateway_cores={:.2f} "
+      "prefilled_tokens={}\n"
       "experts: rows_per_run={:.1f} call_messages_per_s={:.0f} hedges={} "
       "block_loads={} same_machine_calls={} resident_copies={:.1f}\n",
       counters.cpu_seconds / core_seconds,
@@ -46,7 +47,7 @@ std::string FormatCounters(const SimulationResult& result) {
       counters.expert_seconds / core_seconds,
       Divide(1e6 * counters.cpu_seconds, result.run.totals.window_token_count),
       counters.controller_cpu_seconds / seconds,
-      counters.gateway_cpu_seconds / seconds,
+      counters.gateway_cpu_seconds / seconds, counters.prefilled_token_count,
       Divide(counters.expert_call_count, counters.expert_invocation_count),
       counters.call_message_count / seconds, counters.hedge_count,
       counters.block_load_count, counters.same_machine_call_count,
