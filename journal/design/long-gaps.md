@@ -58,3 +58,5 @@ Episodes return to the same machines. I ranked the run's workers by what was kno
 
 So I scaled an orchestrator's reported capacity by 0.3 to 1, by the excess of that peak. The simulation's episodes do not recur, so it could show only the cost: 2 to 4% of the goodput in an overload, which failed two tests.
 The peak also predicts little better than what routing already uses. It would have to apply only while other workers have spare capacity.
+
+[A later penalty](move-policy.md) does that.

@@ -233,6 +233,8 @@ wire::OrchestratorLoad Orchestrator::GetLoad() const {
   load.set_gap_limit_seconds(ToSeconds(gap_limit_));
   load.set_min_gap_fraction(statistics.min_pass_seconds /
                             ToSeconds(gap_limit_));
+  load.set_gap_fraction(statistics.current_pass_seconds /
+                        ToSeconds(gap_limit_));
   load.set_is_draining(drain_deadline_.has_value() || !is_admitting_ ||
                        Clock::now() - last_connected_time_ > kIsolationTimeout);
   if (isolation_time_ >= kIsolationTimeout) {

@@ -165,15 +165,6 @@ TEST_F(CellsTest, LossOfTheFastestWorkerStallsOnlyItsStreamsForTwoSeconds) {
   CheckLossOfTheFastestWorker(/*rate=*/62);
 }
 
-TEST_F(CellsTest, LossOfTheFastestWorkerNearCapacityStallsOnlyItsStreams) {
-  CheckLossOfTheFastestWorker(/*rate=*/70);
-}
-
-TEST_F(CellsTest, KnownIssueLossOfTheFastestWorkerNearCapacity) {
-  ExpectKnownIssue(
-      [](int seed) { CheckLossOfTheFastestWorker(/*rate=*/70, seed); });
-}
-
 TEST_F(CellsTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffAndReturns) {
   CheckPartitionOfTheFastestWorker(10 * kPeakRatePerWorker);
 }
@@ -183,6 +174,10 @@ class CellsSeedTest : public CellsTest,
 
 TEST_P(CellsSeedTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffInAnOverload) {
   CheckPartitionOfTheFastestWorker(/*rate=*/70, /*seed=*/GetParam());
+}
+
+TEST_P(CellsSeedTest, LossOfTheFastestWorkerNearCapacityStallsOnlyItsStreams) {
+  CheckLossOfTheFastestWorker(/*rate=*/70, /*seed=*/GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CellsSeedTest, testing::Values(1, 2, 3));

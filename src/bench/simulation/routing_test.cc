@@ -104,42 +104,34 @@ TEST_F(RoutingFaultTest, DistantOrchestratorCausesNoLongGapAndGetsNoStream) {
   }
 }
 
-// Checks the streams that arrive until `last_arrival_s`. Those from before the
-// slowdown have seconds of slack on their mean gaps.
-void CheckWorseningOrchestrator(Scenario scenario, double start_s,
-                                double last_arrival_s) {
-  scenario.traffic.workload.output_mean = 200;
-  scenario.traffic.rate = 16;
-  scenario.cluster.network.median_delay = std::chrono::microseconds(500);
+class RoutingSeedTest : public RoutingFaultTest,
+                        public testing::WithParamInterface<int> {
+ protected:
+  RoutingSeedTest() { scenario_.seed = GetParam(); }
+};
+
+// Streams from before the slowdown have seconds of slack on their mean gaps.
+TEST_P(RoutingSeedTest, StreamsLeaveAWorseningOrchestratorBeforeALongGap) {
+  scenario_.traffic.workload.output_mean = 200;
+  scenario_.traffic.rate = 16;
+  scenario_.cluster.network.median_delay = std::chrono::microseconds(500);
+  double start_s = kFaultTimeSeconds;
   for (const double added_round_trip_s : {0.003, 0.005, 0.004, 0.012}) {
-    scenario.slowdowns.push_back({.worker_index = 0,
-                                  .added_round_trip_s = added_round_trip_s,
-                                  .start_s = start_s++});
+    scenario_.slowdowns.push_back({.worker_index = 0,
+                                   .added_round_trip_s = added_round_trip_s,
+                                   .start_s = start_s++});
   }
 
-  const SimulationResult result = RunScenario(scenario);
+  const SimulationResult result = RunScenario(scenario_);
 
   EXPECT_GE(result.run.totals.resume_count, 10);
   for (const bench::RequestRecord& record : result.records) {
-    const double arrival_s = record.request.arrival_s;
-    if (!scenario.window.Contains(arrival_s) || arrival_s > last_arrival_s)
-      continue;
+    if (!scenario_.window.Contains(record.request.arrival_s)) continue;
     EXPECT_LE(GetMaxGapSeconds(record), 0.5) << record.id;
   }
 }
 
-TEST_F(RoutingFaultTest, StreamsLeaveAWorseningOrchestratorBeforeALongGap) {
-  CheckWorseningOrchestrator(scenario_, kFaultTimeSeconds,
-                             /*last_arrival_s=*/kFaultTimeSeconds);
-}
-
-TEST_F(RoutingFaultTest, KnownIssueStreamsThatStartOnAWorseningOrchestrator) {
-  ExpectKnownIssue([this](int seed) {
-    scenario_.seed = seed;
-    CheckWorseningOrchestrator(scenario_, kFaultTimeSeconds,
-                               scenario_.window.end_s);
-  });
-}
+INSTANTIATE_TEST_SUITE_P(Seeds, RoutingSeedTest, testing::Values(1, 2, 3));
 
 TEST_F(RoutingFaultTest, DistantOrchestratorGetsStreamsAfterItRecovers) {
   scenario_.slowdowns = {{.worker_index = 0,

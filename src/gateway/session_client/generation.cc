@@ -30,6 +30,8 @@ constexpr Duration kStoppedSessionLifetime = std::chrono::milliseconds(600);
 constexpr Duration kMaxForkSourceAge = std::chrono::seconds(1);
 constexpr const char* kStallMessage =
     "no token was generated within the stall timeout";
+constexpr const char* kFailoverLimitMessage =
+    "three orchestrators were lost while they computed the same token";
 
 }  // namespace
 
@@ -93,7 +95,7 @@ bool Generation::IsOtherChoiceMigrating() const {
          std::ranges::any_of(task_.choices->generations, [](const auto* other) {
            return other->migration_ &&
                   other->migration_->cause() == SessionMoveCause::kVerySlow &&
-                  !other->migration_->HasFailed(Clock::now());
+                  other->migration_->has_session();
          });
 }
 
@@ -145,7 +147,7 @@ wire::StartSession Generation::MakeStartCommand() const {
 }
 
 void Generation::StartSession() {
-  is_admitted_ = false;
+  is_admitted_ = is_catching_up_ = false;
   // A failed move is no attempt, so the request returns to its prefix.
   if (std::exchange(moved_prefix_token_count_, 0) > 0) {
     may_move_prefix_ = false;
@@ -213,17 +215,18 @@ void Generation::RecordTokenTime() {
   const Duration gap = now - std::exchange(last_token_time_, now);
   if (gap > kMaxTokenGap && has_received_token_) RecordLongGap(now - gap, now);
   has_failed_over_ = false;
-  if (is_finished_ || (migration_ && migration_->HasFailed(now))) {
+  if (migration_) migration_->RecordLeadingToken(task_.known_tokens.size());
+  if (is_finished_ || (migration_ && !migration_->has_session()))
     migration_.reset();
-  }
   if (!std::exchange(has_received_token_, true) || is_finished_) return;
   const StreamPace::Risk risk =
       pace_.RecordGap(gap, FromSeconds(link_->load().gap_limit_seconds()));
-  if (risk == StreamPace::Risk::kNone) return;
-  if (!migration_ ||
-      (risk == StreamPace::Risk::kMaxGap && migration_->is_fetching())) {
-    StartMigration(risk);
-  }
+  if (risk != StreamPace::Risk::kNone) StartMigration(risk);
+}
+
+void Generation::HandleStarvation() {
+  if (!is_finished_ && HasComputedPrompt())
+    StartMigration(StreamPace::Risk::kMaxGap);
 }
 
 void Generation::RecordLongGap(TimePoint start_time, TimePoint now) const {
@@ -261,15 +264,25 @@ void Generation::RecordMove(SessionMoveCause cause,
 // their pages would take seconds to send. They replay on the shortest queues.
 void Generation::StartMigration(StreamPace::Risk risk) {
   const bool is_urgent = risk == StreamPace::Risk::kMaxGap;
-  RoutingRequest request = MakeRoutingRequest();
-  request.is_recovery = false;
-  request.is_redirected |= is_urgent;
+  if (migration_ && migration_->has_session() &&
+      !(is_urgent && migration_->is_fetching()))
+    return;
+  const bool should_fetch = !is_urgent && link_->CanSendPages(Clock::now());
+  MovePlan plan{
+      .remaining_token_count = task_.request->max_tokens -
+                               static_cast<int>(task_.known_tokens.size()),
+      .replay_token_count = should_fetch ? 0 : GetReplayTokenCount()};
   OrchestratorLink* link =
       is_urgent ? FindForkLink({&link_->address(), 1}) : nullptr;
-  const bool is_fork = link != nullptr && link->load().min_gap_fraction() < 1;
+  const bool is_fork = link != nullptr && link->pace().gap_fraction() < 1;
+  if (is_fork) plan.replay_token_count = 0;
+  if (!pool_.move_budget().CanAfford(plan)) return;
+  RoutingRequest request = MakeRoutingRequest();
+  request.is_recovery = false;
+  request.is_urgent_move = is_urgent;
   if (!is_fork) {
     if (is_urgent && IsOtherChoiceMigrating()) return;
-    link = pool_.SelectFasterLink(request, *link_);
+    link = pool_.SelectFasterLink(request, plan, *link_);
   }
   if (link == nullptr) return;
   wire::StartSession command = MakeStartCommand();
@@ -277,14 +290,39 @@ void Generation::StartMigration(StreamPace::Risk risk) {
   command.set_is_fork(is_fork);
   command.set_has_alternative(true);
   command.clear_group_id();
-  if (!is_urgent && link_->CanSendPages(Clock::now()))
-    command.set_prefix_source(link_->address());
+  if (should_fetch) command.set_prefix_source(link_->address());
   command.set_unpaced_token_count(task_.known_tokens.size() +
                                   kUnpacedMigrationTokenCount);
   migration_.emplace(
       *link, std::move(command), request,
-      is_urgent ? SessionMoveCause::kVerySlow : SessionMoveCause::kSlow,
+      is_urgent ? SessionMoveCause::kVerySlow : SessionMoveCause::kSlow, plan,
+      pool_.move_budget(),
       std::bind_front(&Generation::HandleMigrationToken, this));
+}
+
+// Makes the migration's session the current one, in place of any other.
+void Generation::AdoptMigration(bool should_keep_session) {
+  const bool is_admitted = migration_->is_admitted();
+  const auto [link, session_id] = migration_->ReleaseSession(*this);
+  if (should_keep_session) {
+    KeepStalledSession();
+  } else {
+    CloseSession();
+  }
+  link_ = link;
+  session_id_ = session_id;
+  is_admitted_ = false;
+  is_catching_up_ = true;
+  pace_.RecordMove();
+  if (is_admitted) return HandleAdmission(/*cached_token_count=*/0);
+  tried_addresses_ = {link->address()};
+  replay_start_time_ = Clock::now();
+  ScheduleRecoveryCheck(GetProgressCount());
+}
+
+void Generation::KeepStalledSession() {
+  migration_.emplace(*std::exchange(link_, nullptr), session_id_,
+                     std::bind_front(&Generation::HandleMigrationToken, this));
 }
 
 absl::Status Generation::HandleMigrationToken(
@@ -292,12 +330,7 @@ absl::Status Generation::HandleMigrationToken(
   if (token.position() < std::ssize(task_.known_tokens))
     return absl::OkStatus();
   RecordMove(migration_->cause(), link_);
-  const auto [link, session_id] = migration_->ReleaseSession(*this);
-  CloseSession();
-  link_ = link;
-  session_id_ = session_id;
-  pace_.RecordMove();
-  HandleAdmission(/*cached_token_count=*/0);
+  AdoptMigration(/*should_keep_session=*/false);
   return HandleToken(token);
 }
 
@@ -376,6 +409,9 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
       IsScoringPrompt()
           ? std::ssize(prompt_logprobs_) + 1 - std::ssize(task_.request->prompt)
           : std::ssize(task_.known_tokens);
+  if (is_catching_up_ && token.position() < expected_position)
+    return absl::OkStatus();
+  is_catching_up_ = false;
   if (!is_admitted_ || is_finished_ || token.position() != expected_position ||
       !is_in_vocabulary(token.token()) ||
       !std::ranges::all_of(token.top_tokens(), is_in_vocabulary)) {
@@ -418,10 +454,8 @@ void Generation::HandleRefusal(const std::string& reason) {
 void Generation::HandleFailure(const std::string& reason) {
   const std::string address = std::exchange(link_, nullptr)->address();
   if (is_finished_) return;
-  // Only this orchestrator may be cut off. One retry at a position bounds the
-  // delay if all are.
-  const size_t position = task_.known_tokens.size();
-  if (std::exchange(failure_position_, position) != position &&
+  if (failover_limit_.Allows(SessionMoveCause::kFailure,
+                             task_.known_tokens.size()) &&
       pool_.HasAvailableLink({&address, 1})) {
     tried_addresses_ = {address};
     return ReplaceSession(SessionMoveCause::kFailure);
@@ -438,40 +472,59 @@ void Generation::HandleLoss() {
                                       : SessionMoveCause::kDrain);
 }
 
-void Generation::ReplaceSession(SessionMoveCause cause) {
+void Generation::ReplaceSession(SessionMoveCause cause, bool is_stalled) {
+  const OrchestratorLink* source = link_;
   if (is_admitted_ && link_ != nullptr && link_->is_draining() &&
       link_->CanSendPages(Clock::now())) {
     moved_session_address_ = link_->address();
   }
-  const OrchestratorLink* source = std::exchange(link_, nullptr);
+  if (!is_stalled) link_ = nullptr;
   if (is_finished_) return;
+  const size_t position = task_.known_tokens.size();
   if (is_admitted_) {
     // Sessions can end so soon after their admission that no check runs.
     if (admission_token_count_ == GetRequestTokenCount() &&
         Clock::now() >= stall_deadline_) {
-      return ScheduleFailure(Duration::zero(), kStallMessage);
+      return Abandon(kStallMessage);
     }
+    if (!failover_limit_.Allows(cause, position))
+      return Abandon(kFailoverLimitMessage);
     spdlog::debug("failover request_id={} position={}", task_.request_id,
-                  task_.known_tokens.size());
+                  position);
     has_failed_over_ = true;
     recovery_deadline_ = Clock::now() + options_.recovery_timeout;
     RecordMove(cause, source);
   }
+  if (is_admitted_ || cause == SessionMoveCause::kFailure)
+    failover_limit_.RecordFailover(cause, position);
+  // The logprobs of a prompt come from one session.
+  const bool can_keep_session =
+      is_stalled && is_admitted_ && !IsScoringPrompt();
+  if (migration_ && migration_->CanTakeOver(Clock::now()))
+    return AdoptMigration(can_keep_session);
+  if (migration_ && !migration_->is_stalled_session()) migration_.reset();
+  if (can_keep_session && !(migration_ && migration_->has_session())) {
+    KeepStalledSession();
+  } else if (is_stalled) {
+    std::exchange(link_, nullptr)->CloseSession(session_id_);
+  }
   StartSession();
 }
 
-// A paused machine usually continues before a replay would.
+// A paused machine usually continues before a replay would. At the limit of
+// failovers, the stream waits for that or for the connection's timeout.
 void Generation::HandleStall() {
-  if (is_finished_) return;
-  // The logprobs of a prompt come from one session.
-  if (is_admitted_ && !migration_ && !IsScoringPrompt()) {
-    migration_.emplace(
-        *link_, session_id_,
-        std::bind_front(&Generation::HandleMigrationToken, this));
-  } else {
-    link_->CloseSession(session_id_);
+  if (is_finished_ ||
+      (is_admitted_ && !failover_limit_.Allows(SessionMoveCause::kSilence,
+                                               task_.known_tokens.size()))) {
+    return;
   }
-  ReplaceSession(SessionMoveCause::kSilence);
+  ReplaceSession(SessionMoveCause::kSilence, /*is_stalled=*/true);
+}
+
+void Generation::Abandon(std::string message) {
+  CloseSession();
+  ScheduleFailure(Duration::zero(), std::move(message));
 }
 
 size_t Generation::GetRequestTokenCount() const {

@@ -120,14 +120,19 @@ class Generation : private SessionObserver {
   wire::StartSession MakeStartCommand() const;
   void StartSession();
   void StartMigration(StreamPace::Risk risk);
+  void KeepStalledSession();
+  void AdoptMigration(bool should_keep_session);
   absl::Status HandleMigrationToken(const wire::GeneratedToken& token);
   void RecordTokenTime();
   void RecordLongGap(TimePoint start_time, TimePoint now) const;
   // `source` is the link that the stream leaves, or null.
   void RecordMove(SessionMoveCause cause, const OrchestratorLink* source);
-  void ReplaceSession(SessionMoveCause cause);
+  // With `is_stalled`, the session stays open in case it continues first.
+  void ReplaceSession(SessionMoveCause cause, bool is_stalled = false);
   int CountBilledPages(int billed_token_count) const;
   void CloseSession();
+  // Closes the sessions, and reports the failure in a later event.
+  void Abandon(std::string message);
   void ScheduleFailure(Duration delay, std::string message);
   size_t GetRequestTokenCount() const;  // Of all prompts of an array.
   size_t GetProgressCount() const;
@@ -144,6 +149,7 @@ class Generation : private SessionObserver {
   void HandleFailure(const std::string& reason) override;
   void HandleLoss() override;
   void HandleStall() override;
+  void HandleStarvation() override;
   int GetReplayTokenCount() const final;
   bool CanMove() const override;
 
@@ -159,7 +165,9 @@ class Generation : private SessionObserver {
   uint64_t session_id_ = 0;
   bool is_admitted_ = false;       // The current session.
   size_t admission_position_ = 0;  // Its count of known tokens.
-  bool has_kv_memory_ = false;     // False if it only sends its kept tokens.
+  // It was a migration, and may repeat known tokens.
+  bool is_catching_up_ = false;
+  bool has_kv_memory_ = false;  // False if it only sends its kept tokens.
   bool is_waiting_for_leader_ = false;  // Without a session and a timer.
   // The orchestrator that keeps the pages of the last admitted session.
   std::string moved_session_address_;
@@ -180,7 +188,7 @@ class Generation : private SessionObserver {
 
   std::vector<std::string> tried_addresses_;
   std::string refusal_reason_;
-  std::optional<size_t> failure_position_;    // Of the last SessionFailed.
+  FailoverLimit failover_limit_;
   TimePoint last_token_time_ = Clock::now();  // At first, the creation.
   TimePoint replay_start_time_;               // Of the current session.
   TimePoint recovery_deadline_;

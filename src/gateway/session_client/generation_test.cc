@@ -476,6 +476,47 @@ TEST_F(GenerationTest, LeavesSilentOrchestratorBeforeItsConnectionCloses) {
   EXPECT_TRUE(link->is_connected());
 }
 
+TEST_F(GenerationTest, StaysIfAllLinksWereSilentEvenAfterOneReturns) {
+  first_->sends_routing_reports = true;
+  OrchestratorLink* link = fleet_.pool().SelectLink({});
+  StartPartialGeneration();
+  const auto second = fleet_.AddOrchestrator();
+  OrchestratorLink* other_link =
+      fleet_.pool().SelectLink({}, {&link->address(), 1});
+  link->CheckResponsiveness(std::chrono::hours(1));
+  other_link->CheckResponsiveness(std::chrono::hours(1));
+  event_loop_.run_for(std::chrono::milliseconds(250));
+
+  second->SetPrefillDelay(1);
+  ASSERT_TRUE(RunUntil(event_loop_, [&] {
+    return other_link->load().prefill_delay_seconds() > 0;
+  }));
+  event_loop_.run_for(std::chrono::milliseconds(250));
+
+  first_->SetTokenLimit(kMaxTokens);
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(failover_count_, 0);
+}
+
+TEST_F(GenerationTest, FailsAtTheThirdLossAtOnePosition) {
+  StartPartialGeneration();
+  for (int loss_count = 1; loss_count <= 2; ++loss_count) {
+    auto next = fleet_.AddOrchestrator();
+    next->SetTokenLimit(4);
+    OrchestratorLink* link =
+        fleet_.pool().SelectLink({}, std::array{first_->GetAddress()});
+    first_ = std::move(next);
+    ASSERT_TRUE(RunUntil(event_loop_,
+                         [&] { return link->load().session_count() == 1; }));
+  }
+  const auto spare = fleet_.AddOrchestrator();
+
+  first_.reset();
+
+  EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "same token"));
+  EXPECT_THAT(spare->starts, testing::IsEmpty());
+}
+
 // `first_` is silent after four tokens, and `second_` has admitted the replay.
 class StalledSessionTest : public GenerationTest {
  protected:
@@ -567,15 +608,59 @@ TEST_F(MigrationTest, LossOfTargetLeavesSlowSession) {
   EXPECT_EQ(failover_count_, 0);
 }
 
-TEST_F(MigrationTest, LossOfSlowSessionRepeatsNoToken) {
+TEST_F(MigrationTest, LossOfSlowSessionAdoptsItAndRepeatsNoToken) {
+  first_->SetTokenLimit(7);
+  WaitForTokens(7);
   first_.reset();
-  WaitForSessionCount(*second_, 2);
+  ASSERT_TRUE(RunUntil(event_loop_, [&] { return failover_count_ == 1; }));
 
-  second_->SetTokenLimit(7);
-
-  WaitForSessionCount(*second_, 1);
   second_->SetTokenLimit(kMaxTokens);
+
   WaitForTokens(kMaxTokens);
+  EXPECT_EQ(second_->starts.size(), 1);
+}
+
+TEST_F(MigrationTest, StallAdoptsItAndKeepsTheStalledSession) {
+  first_->sends_routing_reports = true;
+  first_->SetTokenLimit(7);
+  WaitForTokens(7);
+
+  fleet_.pool()
+      .SelectLink({}, std::array{second_->GetAddress()})
+      ->CheckResponsiveness(std::chrono::hours(1));
+
+  ASSERT_TRUE(RunUntil(event_loop_, [&] { return failover_count_ == 1; }));
+  first_->SetTokenLimit(kMaxTokens);
+  WaitForTokens(kMaxTokens);
+  WaitForSessionCount(*second_, 0);
+  EXPECT_EQ(second_->starts.at(0).reason(), wire::START_REASON_MIGRATION);
+  EXPECT_THAT(second_->starts,
+              testing::Each(testing::Property(&wire::StartSession::reason,
+                                              wire::START_REASON_MIGRATION)));
+  EXPECT_EQ(events_.session_moves.GetCount(SessionMoveCause::kResumption), 1);
+}
+
+TEST_F(MigrationTest, EndsOnlyIfItDecodesWithoutGaining) {
+  OrchestratorLink& link =
+      *fleet_.pool().SelectLink({}, std::array{first_->GetAddress()});
+  wire::StartSession command;
+  command.mutable_request()->set_max_tokens(1000);
+  int token_count = 0;
+  Migration migration(link, command, {}, SessionMoveCause::kSlow, {},
+                      fleet_.pool().move_budget(), [&](const auto& /*token*/) {
+                        ++token_count;
+                        return absl::OkStatus();
+                      });
+  for (int count = 1; count <= 100; ++count)
+    migration.RecordLeadingToken(count);
+  second_->SetTokenLimit(1);
+  ASSERT_TRUE(RunUntil(event_loop_, [&] { return token_count == 1; }));
+
+  for (int count = 101; count <= 116; ++count)
+    migration.RecordLeadingToken(count);
+  EXPECT_TRUE(migration.has_session());
+  migration.RecordLeadingToken(117);
+  EXPECT_FALSE(migration.has_session());
 }
 
 TEST_F(MigrationTest, DestructionClosesBothSessions) {

@@ -3,8 +3,11 @@
 
 #include <cstdint>
 #include <functional>
+#include <limits>
+#include <optional>
 #include <utility>
 
+#include "gateway/session_client/move_policy.h"
 #include "gateway/session_client/orchestrator_link.h"
 #include "gateway/session_client/stream_events.h"
 
@@ -19,62 +22,62 @@ class Migration : private SessionObserver {
   // It may destroy the migration.
   using TokenHandler = std::function<absl::Status(const wire::GeneratedToken&)>;
 
+  // Charges `budget`, which must outlive it, unless the session is refused.
   Migration(OrchestratorLink& link, wire::StartSession command,
             const RoutingRequest& request, SessionMoveCause cause,
-            TokenHandler on_token)
-      : link_(&link),
-        cause_(cause),
-        is_fetching_(!command.prefix_source().empty()),
-        session_id_(link.StartSession(std::move(command), request, *this)),
-        on_token_(std::move(on_token)),
-        deadline_(Clock::now() + kTimeout) {}
-  // Takes over a stalled session. It has failed once its replay has a token.
-  Migration(OrchestratorLink& link, uint64_t session_id, TokenHandler on_token)
-      : link_(&link), session_id_(session_id), on_token_(std::move(on_token)) {
-    link.SetObserver(session_id, *this);
-  }
+            const MovePlan& plan, MoveBudget& budget, TokenHandler on_token);
+  // Takes over a stalled session.
+  Migration(OrchestratorLink& link, uint64_t session_id, TokenHandler on_token);
   Migration(const Migration&) = delete;
   Migration& operator=(const Migration&) = delete;
-  ~Migration() override {
-    if (link_ != nullptr) link_->CloseSession(session_id_);
-  }
+  ~Migration() override { CloseSession(); }
 
   // Passes the session's later events to `observer`, which must close it.
-  // Returns its link and id. Call it only from the token handler.
+  // Returns its link and id. Requires has_session().
   std::pair<OrchestratorLink*, uint64_t> ReleaseSession(
-      SessionObserver& observer) {
-    link_->SetObserver(session_id_, observer);
-    return {std::exchange(link_, nullptr), session_id_};
-  }
+      SessionObserver& observer);
+
+  // Records that the first session has reached `token_count` tokens. That ends
+  // a stalled session, and one that decodes without gaining on the first. A
+  // prefill may take any time.
+  void RecordLeadingToken(int token_count);
+
+  // Returns whether the session can replace a first one that has stopped,
+  // sooner than a new replay could.
+  bool CanTakeOver(TimePoint now) const;
 
   SessionMoveCause cause() const { return cause_; }
-  // Whether the session may still be waiting for KV pages.
-  bool is_fetching() const { return is_fetching_; }
-
-  bool HasFailed(TimePoint now) const {
-    return link_ == nullptr || now > deadline_;
+  bool is_stalled_session() const {
+    return cause_ == SessionMoveCause::kResumption;
   }
+  bool has_session() const { return link_ != nullptr; }
+  bool is_admitted() const { return is_admitted_; }
+  // Whether the session may still be waiting for KV pages.
+  bool is_fetching() const { return has_prefix_source_ && !is_admitted_; }
 
  private:
-  // For the session to overtake the first one.
-  static constexpr Duration kTimeout = std::chrono::seconds(5);
+  void CloseSession();
 
   void HandleAdmission(int /*cached_token_count*/) override {
-    is_fetching_ = false;
+    is_admitted_ = true;
   }
-  absl::Status HandleToken(const wire::GeneratedToken& token) override {
-    return TokenHandler(on_token_)(token);
-  }
-  void HandleRefusal(const std::string& /*reason*/) override { HandleLoss(); }
+  absl::Status HandleToken(const wire::GeneratedToken& token) override;
+  void HandleRefusal(const std::string& reason) override;
   void HandleFailure(const std::string& /*reason*/) override { HandleLoss(); }
   void HandleLoss() override { link_ = nullptr; }
+  void HandleStall() override;
 
   OrchestratorLink* link_;  // Null without a session.
   const SessionMoveCause cause_ = SessionMoveCause::kResumption;
-  bool is_fetching_ = false;
+  const MovePlan plan_{};
+  MoveBudget* const budget_ = nullptr;  // Null for a stalled session.
+  const bool has_prefix_source_ = false;
+  bool is_admitted_ = false;
   const uint64_t session_id_;
   const TokenHandler on_token_;
-  const TimePoint deadline_ = TimePoint::min();
+  std::optional<int> position_;                    // Of its last token.
+  int min_lag_ = std::numeric_limits<int>::max();  // In tokens.
+  int min_lag_token_count_ = 0;  // Of the first session, at that lag.
 };
 
 }  // namespace moeserve

@@ -19,6 +19,8 @@ constexpr int kMaxCommandsPerFrame = 128;
 constexpr size_t kMaxStartBytesPerFrame = size_t{4} << 20;
 constexpr Duration kFailedLinkPenalty = std::chrono::seconds(3);
 constexpr Duration kIdleDelay = std::chrono::seconds(1);
+// A stream that waits for a cohort has a gap of up to two passes.
+constexpr Duration kMinUrgentPassTime = kMaxTokenGap * 2 / 5;
 
 }  // namespace
 
@@ -54,8 +56,8 @@ bool OrchestratorLink::IsAvailable(TimePoint now) const {
 }
 
 bool OrchestratorLink::CanSendPages(TimePoint now) const {
-  return HasRecentMessage(now) && view_.has_load() &&
-         silence_ < stall_timeout_ / 2 && !is_isolated();
+  return HasRecentMessage(now) && view_.has_load() && !IsSilent() &&
+         !is_isolated();
 }
 
 OrchestratorCandidate OrchestratorLink::MakeCandidate(
@@ -63,6 +65,8 @@ OrchestratorCandidate OrchestratorLink::MakeCandidate(
   OrchestratorCandidate candidate =
       view_.MakeCandidate(request, sessions_.size());
   candidate.address_hash = address_hash_;
+  candidate.is_starved = pace_.is_starved();
+  candidate.starvation_penalty = pace_.GetStarvationPenalty();
   candidate.can_send_pages =
       candidate.cached_token_count > 0 && CanSendPages(Clock::now());
   return candidate;
@@ -123,6 +127,28 @@ void OrchestratorLink::SortByReplayLength(
   });
 }
 
+std::vector<uint64_t> OrchestratorLink::ListSessionsByReplayLength() const {
+  std::vector<uint64_t> session_ids;
+  session_ids.reserve(sessions_.size());
+  for (const auto& [session_id, observer] : sessions_)
+    session_ids.push_back(session_id);
+  SortByReplayLength(session_ids);
+  return session_ids;
+}
+
+// Shortest first, which completes the most replays before a long gap.
+void OrchestratorLink::ReportStarvation() {
+  if (!pace_.is_starved() || pace_.gap_fraction() * load().gap_limit_seconds() <
+                                 ToSeconds(kMinUrgentPassTime))
+    return;
+  std::vector<uint64_t> session_ids = ListSessionsByReplayLength();
+  std::ranges::reverse(session_ids);
+  for (const uint64_t session_id : session_ids) {
+    if (SessionObserver* observer = FindSession(session_id))
+      observer->HandleStarvation();
+  }
+}
+
 std::optional<int> OrchestratorLink::FindDetachedSession(
     const std::string& request_id, int position) const {
   const auto entry = detached_sessions_.find(request_id);
@@ -139,30 +165,47 @@ void OrchestratorLink::ExpireDetachedSessions(TimePoint now) {
 }
 
 bool OrchestratorLink::IsSuspected(TimePoint now) const {
-  return silence_ >= stall_timeout_ / 2 || is_isolated() ||
+  return IsSilent() || is_isolated() ||
          (failure_time_ && now - *failure_time_ < kFailedLinkPenalty);
 }
 
 bool OrchestratorLink::HasRecovered() const {
   const Connection* connection = client_.GetConnection();
-  return silence_ < stall_timeout_ / 2 && !is_isolated() &&
-         connection != nullptr && failure_time_ &&
-         connection->last_receive_time() > *failure_time_;
+  return !IsSilent() && !is_isolated() && connection != nullptr &&
+         failure_time_ && connection->last_receive_time() > *failure_time_;
 }
 
-void OrchestratorLink::HandleSilence() {
-  if (silence_ < stall_timeout_ / 2) return;
-  const bool is_stalled = silence_ >= stall_timeout_;
+// After a fault, retransmissions restore one link before the others. Frames
+// that were under way at its start arrive within the margin.
+bool OrchestratorLink::HasWorkedDuringSilenceOf(
+    const OrchestratorLink& other) const {
+  return receive_age_ + stall_timeout_ / 3 <= other.silence_ &&
+         uninterrupted_time_.value_or(Duration::max()) >= other.silence_;
+}
+
+void OrchestratorLink::UpdateReceiveAge(Duration interval) {
+  if (uninterrupted_time_) *uninterrupted_time_ += interval;
+  const Connection* connection = client_.GetConnection();
+  if (connection != nullptr &&
+      connection->last_receive_time() != last_receive_time_) {
+    // A link without sessions has only keepalives.
+    const Duration max_age = stall_timeout_ / (sessions_.empty() ? 1 : 2);
+    if (receive_age_ > max_age && last_receive_time_ != TimePoint())
+      uninterrupted_time_ = Duration::zero();
+    last_receive_time_ = connection->last_receive_time();
+    receive_age_ = Duration::zero();
+  }
+  receive_age_ += interval;
+}
+
+void OrchestratorLink::HandleSilence(bool is_peer_at_fault) {
+  const bool is_stalled = is_peer_at_fault && silence_ >= stall_timeout_;
   if (is_stalled) {
     if (!std::exchange(is_stall_logged_, true)) {
       spdlog::warn("orchestrator {} with {} sessions was silent for {} ms",
                    address_, sessions_.size(), ToMilliseconds(silence_));
     }
-    std::vector<uint64_t> session_ids;
-    for (const auto& [session_id, observer] : sessions_)
-      session_ids.push_back(session_id);
-    SortByReplayLength(session_ids);
-    for (const uint64_t session_id : session_ids) {
+    for (const uint64_t session_id : ListSessionsByReplayLength()) {
       if (SessionObserver* observer = FindSession(session_id))
         observer->HandleStall();
     }
@@ -172,6 +215,7 @@ void OrchestratorLink::HandleSilence() {
 }
 
 void OrchestratorLink::CheckResponsiveness(Duration interval) {
+  UpdateReceiveAge(interval);
   Connection* connection = client_.GetConnection();
   const bool expects_messages =
       view_.has_routing_reports() && !sessions_.empty();

@@ -12,6 +12,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "base/silence_meter.h"
+#include "gateway/session_client/orchestrator_pace.h"
 #include "gateway/session_client/orchestrator_view.h"
 #include "net/rpc/rpc_client.h"
 #include "protocol/session/session.pb.h"
@@ -34,6 +35,8 @@ class SessionObserver {
   // The orchestrator is silent, and may be lost or only paused. It repeats
   // while the session exists.
   virtual void HandleStall() {}
+  // The orchestrator's passes approach kMaxTokenGap. It repeats while they do.
+  virtual void HandleStarvation() {}
   // Returns the positions that another orchestrator would prefill after a loss.
   virtual int GetReplayTokenCount() const { return 0; }
   // Returns false if a move now would lose a prefill, or pages that await their
@@ -102,8 +105,17 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
 
   // Acts on a silent orchestrator before its connection times out. It evicts
   // the sessions that it has not acknowledged, since they need no replay, and
-  // later reports the stall to the others.
-  void HandleSilence();
+  // later reports the stall to the others, if `is_peer_at_fault`.
+  void HandleSilence(bool is_peer_at_fault);
+
+  // Calls HandleStarvation() of the sessions if that applies.
+  void ReportStarvation();
+
+  bool IsSilent() const { return silence_ >= stall_timeout_ / 2; }
+
+  // Returns whether this link has worked throughout the silence of `other`,
+  // which therefore is no fault of the gateway's own network.
+  bool HasWorkedDuringSilenceOf(const OrchestratorLink& other) const;
 
   const std::string& address() const { return address_; }
   Connection* GetConnection() const { return client_.GetConnection(); }
@@ -115,6 +127,8 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   bool is_draining() const { return load().is_draining(); }
   bool is_isolated() const { return load().is_isolated(); }
   size_t session_count() const { return sessions_.size(); }
+  const OrchestratorPace& pace() const { return pace_; }
+  OrchestratorPace& pace() { return pace_; }
   const SilenceMeter& silence_meter() const { return silence_meter_; }
 
   // Measures the orchestrator's silence, and closes the connection if
@@ -135,7 +149,9 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   absl::Status HandleFrame(Connection& connection, const Frame& frame);
   void HandleClose(const absl::Status& reason);
   void SortByReplayLength(std::vector<uint64_t>& session_ids) const;
+  std::vector<uint64_t> ListSessionsByReplayLength() const;
   bool HasRecentMessage(TimePoint now) const;
+  void UpdateReceiveAge(Duration interval);
   void SetIdle(bool is_idle);
   SessionObserver* FindSession(uint64_t session_id) const;
   SessionObserver* RemoveSession(uint64_t session_id);
@@ -156,7 +172,11 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   uint64_t awaited_session_id_ = 0;
   // Summed from intervals, so that a pause of this process does not count.
   Duration answer_delay_{};
-  Duration silence_{};          // While there are sessions.
+  Duration silence_{};      // While there are sessions.
+  Duration receive_age_{};  // Of the last frame of any type.
+  TimePoint last_receive_time_;
+  // Since the end of the last overdue frame's wait. Unset before the first.
+  std::optional<Duration> uninterrupted_time_;
   SilenceMeter silence_meter_;  // By SessionEvents.
   bool is_stall_logged_ = false;
   Duration unused_time_{};
@@ -168,6 +188,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   size_t start_byte_count_ = 0;  // Of the StartSession commands in `commands_`.
   wire::SessionEvents events_;   // Reused, so that parsing does not allocate.
   OrchestratorView view_;
+  OrchestratorPace pace_;
   absl::flat_hash_map<std::string, DetachedSession> detached_sessions_;
   std::optional<TimePoint> failure_time_;
   RpcClient client_;

@@ -18,11 +18,6 @@ constexpr size_t kEvictionBatchCount = 30;
 // When all expert hosts fail or return, orchestrators notice it at different
 // times, up to a reconnection delay apart. No session should move then.
 constexpr Duration kIsolationEvictionDelay = std::chrono::milliseconds(700);
-// A migration must gain this fraction of the gap limit, so none starts when all
-// orchestrators are slow.
-constexpr double kMinMigrationGain = 0.15;
-// Behind a longer queue, its replay would displace a new request.
-constexpr double kMaxMigrationDelaySeconds = 0.3;
 
 bool IsEligible(const OrchestratorLink& link,
                 std::span<const std::string> excluded_addresses,
@@ -75,6 +70,7 @@ bool OrchestratorPool::HasLongestPrefix(const OrchestratorLink& link,
 bool OrchestratorPool::CanTakeMoreLoad(const OrchestratorLink& link,
                                        TimePoint now) const {
   return link.IsAvailable(now) && !IsLastResort(link, now) && !IsSlow(link) &&
+         !link.pace().is_starved() &&
          HasSpareCapacity(link.load().is_full(), link.load().full_fraction());
 }
 
@@ -139,17 +135,18 @@ OrchestratorLink* OrchestratorPool::SelectLink(
 }
 
 OrchestratorLink* OrchestratorPool::SelectFasterLink(
-    const RoutingRequest& request, const OrchestratorLink& source) const {
-  return SelectLinkIf(request, [&, now = Clock::now()](
-                                   const OrchestratorLink& link) {
-    return CanTakeMoreLoad(link, now) &&
-           link.load().prefill_delay_seconds() < kMaxMigrationDelaySeconds &&
-           link.load().min_gap_fraction() + kMinMigrationGain <
-               std::min(1.0F, source.load().min_gap_fraction());
-  });
+    const RoutingRequest& request, const MovePlan& plan,
+    const OrchestratorLink& source) const {
+  return SelectLinkIf(
+      request, [&, now = Clock::now()](const OrchestratorLink& link) {
+        return IsMoveWorthwhile(plan, {source.load(), source.pace()},
+                                {link.load(), link.pace()}) &&
+               CanTakeMoreLoad(link, now);
+      });
 }
 
-// Among equals, requests spread over those that are not about to exit.
+// Among equals, requests spread over those that are neither starved nor about
+// to exit.
 const OrchestratorLink* OrchestratorPool::FindPrefixSource(
     const RoutingRequest& request, const OrchestratorLink& target) const {
   const TimePoint now = Clock::now();
@@ -158,7 +155,8 @@ const OrchestratorLink* OrchestratorPool::FindPrefixSource(
   std::pair<int, bool> max_rank;
   for (const auto& [address, entry] : entries_) {
     const OrchestratorLink& link = *entry.link;
-    const std::pair rank(link.CountCachedTokens(request), !link.is_draining());
+    const std::pair rank(link.CountCachedTokens(request),
+                         !link.is_draining() && !link.pace().is_starved());
     if (rank.first <= target_count || rank < max_rank ||
         !link.CanSendPages(now))
       continue;
@@ -180,7 +178,7 @@ OrchestratorLink* OrchestratorPool::SelectLinkIf(
     OrchestratorLink& link = *entry.link;
     if (!predicate(link)) continue;
     // A replay needs the shortest queue, in any group.
-    if (IsForeign(link) && !request.is_recovery) {
+    if (IsForeign(link) && !request.is_replay()) {
       foreign_links.push_back(&link);
       continue;
     }
@@ -296,21 +294,40 @@ void OrchestratorPool::MaintainLinks() {
     return entry.link->session_count() == 0 && !entry.is_member &&
            !entry.link->is_connected();
   });
-  std::vector<double> gap_fractions;
   for (auto& [address, entry] : entries_) {
     entry.link->ExpireDetachedSessions(Clock::now());
     entry.link->CheckResponsiveness(kMaintenanceInterval);
     entry.link->UpdateIdleState(IsForeign(*entry.link), kMaintenanceInterval);
-    if (entry.link->IsAvailable(Clock::now()))
-      gap_fractions.push_back(entry.link->load().min_gap_fraction());
   }
-  max_gap_fraction_ = ComputeMaxGapFraction(std::move(gap_fractions));
+  UpdatePaces();
   const bool has_healthy_link =
       HasLink([now = Clock::now()](const OrchestratorLink& link) {
         return IsHealthy(link, now);
       });
   UpdateExpertOutage();
   for (auto& [address, entry] : entries_) MoveSessions(entry, has_healthy_link);
+}
+
+void OrchestratorPool::UpdatePaces() {
+  const TimePoint now = Clock::now();
+  std::vector<double> min_gap_fractions;
+  std::vector<double> gap_fractions;
+  for (const auto& [address, entry] : entries_) {
+    if (!entry.link->IsAvailable(now)) continue;
+    const wire::OrchestratorLoad& load = entry.link->load();
+    min_gap_fractions.push_back(load.min_gap_fraction());
+    gap_fractions.push_back(std::max<double>(entry.link->pace().gap_fraction(),
+                                             load.min_gap_fraction()));
+  }
+  max_gap_fraction_ = ComputeMaxGapFraction(std::move(min_gap_fractions));
+  move_budget_.Refill(tenant_streams_.total_count(), gap_fractions.size(),
+                      kMaintenanceInterval);
+  if (gap_fractions.empty()) return;
+  const auto median = gap_fractions.begin() + (gap_fractions.size() - 1) / 2;
+  std::ranges::nth_element(gap_fractions, median);
+  for (auto& [address, entry] : entries_)
+    entry.link->pace().RecordLoad(entry.link->load(), *median,
+                                  kMaintenanceInterval);
 }
 
 void OrchestratorPool::UpdateExpertOutage() {
@@ -336,7 +353,13 @@ TimePoint OrchestratorPool::GetMinRecoveryDeadline(Duration timeout) const {
 
 void OrchestratorPool::MoveSessions(Entry& entry, bool has_healthy_link) {
   OrchestratorLink& link = *entry.link;
-  if (has_healthy_link) link.HandleSilence();
+  if (has_healthy_link && link.IsSilent()) {
+    link.HandleSilence(/*is_peer_at_fault=*/HasLink(
+        [&, now = Clock::now()](const OrchestratorLink& other) {
+          return IsHealthy(other, now) && other.HasWorkedDuringSilenceOf(link);
+        }));
+  }
+  link.ReportStarvation();
   entry.isolation_time = link.is_isolated() && has_healthy_link
                              ? entry.isolation_time + kMaintenanceInterval
                              : Duration::zero();

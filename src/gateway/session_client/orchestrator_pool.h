@@ -10,6 +10,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/functional/function_ref.h"
+#include "gateway/session_client/move_policy.h"
 #include "gateway/session_client/orchestrator_link.h"
 #include "gateway/session_client/signature_table.h"
 #include "gateway/session_client/speed_probe.h"
@@ -45,9 +46,9 @@ class OrchestratorPool {
       const RoutingRequest& request,
       std::span<const std::string> excluded_addresses = {}) const;
 
-  // Returns a link that decodes clearly faster than `source` and has time for a
-  // replay, or null.
+  // Returns a link with spare capacity to which `plan` is worthwhile, or null.
   OrchestratorLink* SelectFasterLink(const RoutingRequest& request,
+                                     const MovePlan& plan,
                                      const OrchestratorLink& source) const;
 
   // Returns the link with the longest cached prefix of `request`, if that is
@@ -98,6 +99,7 @@ class OrchestratorPool {
   boost::asio::io_context& event_loop() const { return event_loop_; }
   // Measures pauses of the event loop.
   const SilenceMeter& pause_meter() const { return pause_meter_; }
+  MoveBudget& move_budget() { return move_budget_; }
   SignatureTable& signatures() { return signatures_; }
   TenantStreams& tenant_streams() { return tenant_streams_; }
 
@@ -126,6 +128,7 @@ class OrchestratorPool {
   bool HasLink(LinkPredicate predicate) const;
   void AddMember(const std::string& address);
   void MaintainLinks();
+  void UpdatePaces();
   void UpdateExpertOutage();
   void MoveSessions(Entry& entry, bool has_healthy_link);
   void ProbeSlowLinks();
@@ -143,6 +146,7 @@ class OrchestratorPool {
   // Set during an outage of all expert hosts.
   std::optional<TimePoint> expert_outage_deadline_;
   TimePoint expert_outage_end_time_ = TimePoint::min();
+  MoveBudget move_budget_;
   SignatureTable signatures_;
   TenantStreams tenant_streams_;
   SilenceMeter pause_meter_;  // By `timer_`.

@@ -48,7 +48,9 @@ constexpr double kRendezvousSeconds = 0.015;
 constexpr double kMaxSpareFullFraction = 0.25;
 // All gateways replay a lost orchestrator's streams at once, from equal
 // reports. With a choice among all candidates, they would pick the same few.
-constexpr size_t kRecoveryChoiceCount = 4;
+// So they share this many choices for each replay.
+constexpr double kTotalReplayChoiceCount = 16;
+constexpr size_t kMinReplayChoiceCount = 4;
 
 // Above this `min_gap_fraction`, a pass has no time for a useful cohort.
 constexpr double kMaxGapFraction = 0.92;
@@ -60,10 +62,18 @@ constexpr double kSufficientGapFraction = 0.4;
 // Without any, its share is about one stream.
 constexpr double kMinCapacityFraction = 0.005;
 
+// The fraction of the cluster's capacity that starvation penalties may
+// withhold.
+constexpr double kMaxMeanStarvationPenalty = 0.15;
+// They fade as the fraction of candidates with spare capacity falls to this.
+constexpr double kMinSpareCandidateFraction = 0.5;
+constexpr double kAmpleSpareCandidateFraction = 0.7;
+
 // Aggregates over all candidates.
 struct ClusterLoad {
   double GetUsableCapacity(const OrchestratorCandidate& candidate) const {
     return candidate.session_capacity *
+           (1 - penalty_weight * candidate.starvation_penalty) *
            std::clamp((max_gap_fraction - candidate.min_gap_fraction) /
                           kSufficientGapFraction,
                       kMinCapacityFraction, 1.0);
@@ -75,15 +85,22 @@ struct ClusterLoad {
   }
 
   bool IsSlow(const OrchestratorCandidate& candidate) const {
-    return candidate.min_gap_fraction > max_gap_fraction;
+    return candidate.is_starved ||
+           candidate.min_gap_fraction > max_gap_fraction;
+  }
+
+  double GetOwnSessionFraction() const {
+    return own_session_count / std::max(1.0, session_count);
   }
 
   double session_count = 0;
+  double own_session_count = 0;
   double session_count_slack = 0;
   double session_capacity = 0;
   double thread_count = 0;
   double sharing_weight = 0;
   double max_gap_fraction = 0;
+  double penalty_weight = 0;
   bool has_spare_capacity = false;
   bool has_capacities = true;
   double min_cross_entropy = std::numeric_limits<double>::max();
@@ -95,12 +112,26 @@ ClusterLoad SumLoads(std::span<const OrchestratorCandidate> candidates) {
   std::ranges::transform(candidates, gap_fractions.begin(),
                          &OrchestratorCandidate::min_gap_fraction);
   load.max_gap_fraction = ComputeMaxGapFraction(std::move(gap_fractions));
+  double spare_count = 0;
+  double penalty_sum = 0;
   for (const OrchestratorCandidate& candidate : candidates) {
-    load.session_count += candidate.session_count;
-    load.session_capacity += load.GetUsableCapacity(candidate);
-    load.has_spare_capacity |=
+    spare_count +=
         HasSpareCapacity(candidate.is_full, candidate.full_fraction) &&
         !load.IsSlow(candidate);
+    penalty_sum += candidate.starvation_penalty;
+  }
+  load.has_spare_capacity = spare_count > 0;
+  const double max_penalty_sum = kMaxMeanStarvationPenalty * candidates.size();
+  load.penalty_weight =
+      max_penalty_sum / std::max(max_penalty_sum, penalty_sum) *
+      std::clamp(
+          (spare_count / candidates.size() - kMinSpareCandidateFraction) /
+              (kAmpleSpareCandidateFraction - kMinSpareCandidateFraction),
+          0.0, 1.0);
+  for (const OrchestratorCandidate& candidate : candidates) {
+    load.session_count += candidate.session_count;
+    load.own_session_count += candidate.own_session_count;
+    load.session_capacity += load.GetUsableCapacity(candidate);
     load.session_count_slack += kSessionCountSlack;
     load.thread_count += candidate.thread_count;
     load.has_capacities &= candidate.session_capacity > 0;
@@ -134,7 +165,7 @@ double ComputeLoadSeconds(const OrchestratorCandidate& candidate,
       candidate.prefill_delay_seconds +
       (request.token_count - candidate.cached_token_count) *
           candidate.prefill_seconds_per_token;
-  if (request.is_recovery || request.is_redirected) {
+  if (request.is_replay() || request.is_redirected) {
     return finish_seconds + kUrgentFullShareSeconds * std::pow(share_ratio, 4);
   }
   return finish_seconds + kFullShareSeconds * std::pow(share_ratio, 4) +
@@ -215,7 +246,10 @@ size_t SelectForRecovery(std::span<const OrchestratorCandidate> candidates,
         ComputeRendezvousRank(candidates[index], request.id_hash), index);
   }
   std::ranges::sort(choices);
-  choices.resize(std::min(choices.size(), kRecoveryChoiceCount));
+  const size_t choice_count = std::max<size_t>(
+      kMinReplayChoiceCount,
+      kTotalReplayChoiceCount * cluster.GetOwnSessionFraction());
+  choices.resize(std::min(choices.size(), choice_count));
   return std::ranges::min(choices, {},
                           [&](const auto& choice) {
                             return ComputeLoadSeconds(candidates[choice.second],
@@ -251,7 +285,7 @@ double ComputeMaxGapFraction(std::vector<double> min_gap_fractions) {
 size_t SelectOrchestrator(std::span<const OrchestratorCandidate> candidates,
                           const RoutingRequest& request) {
   const ClusterLoad cluster = SumLoads(candidates);
-  return request.is_recovery
+  return request.is_replay()
              ? SelectForRecovery(candidates, request, cluster)
              : SelectForNewRequest(candidates, request, cluster);
 }

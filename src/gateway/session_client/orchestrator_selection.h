@@ -14,14 +14,18 @@ namespace moeserve {
 
 // What routing knows about a session that is to start.
 struct RoutingRequest {
+  // It starts at the same time as those of all streams of an orchestrator.
+  bool is_replay() const { return is_recovery || is_urgent_move; }
+
   uint64_t prefix_key = 0;  // From ComputePrefixKey().
   int token_count = 0;      // Of the prompt and the replayed output.
   std::span<const TokenId> prompt;
   std::vector<PageHash> page_hashes;         // Of its full pages.
   std::optional<ExpertSignature> signature;  // Predicted.
   bool is_recovery = false;
+  bool is_urgent_move = false;
   // It has no time to queue: an orchestrator has refused it while another has
-  // spare capacity, or it is an urgent migration.
+  // spare capacity.
   bool is_redirected = false;
   // If false, another orchestrator's prefix counts as a cache miss.
   bool may_move_prefix = true;
@@ -37,6 +41,8 @@ struct OrchestratorCandidate {
   int own_session_count = 0;    // Those of this gateway.
   double session_capacity = 0;  // Zero if it is not reported.
   double min_gap_fraction = 0;
+  bool is_starved = false;  // These two are as in OrchestratorPace.
+  double starvation_penalty = 0;
   double prefill_delay_seconds = 0;
   double prefill_seconds_per_token = 0;
   bool is_full = false;

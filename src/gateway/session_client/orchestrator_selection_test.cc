@@ -47,6 +47,30 @@ TEST(OrchestratorSelectionTest, RemovalMovesOnlyKeysOfRemovedCandidate) {
   EXPECT_NEAR(removed_key_count, 2000, 150);  // It has half of the threads.
 }
 
+// Returns the sessions of ten equal candidates, of which the first ones have a
+// starvation penalty and the last ones were recently full.
+std::vector<OrchestratorCandidate> FillPenalizedCluster(int penalized_count,
+                                                        int saturated_count) {
+  std::vector<OrchestratorCandidate> candidates(10);
+  for (int index = 0; index < 10; ++index) {
+    candidates[index] = {
+        .address_hash = index + 1U,
+        .session_capacity = 100,
+        .starvation_penalty = index < penalized_count ? 0.9 : 0,
+        .full_fraction = index >= 10 - saturated_count ? 0.3 : 0};
+  }
+  AddSessions(1000, candidates);
+  return candidates;
+}
+
+TEST(OrchestratorSelectionTest,
+     StarvationPenaltyAppliesOnlyWhileOthersHaveRoom) {
+  EXPECT_LE(FillPenalizedCluster(1, 0).front().session_count, 15);
+  EXPECT_LE(FillPenalizedCluster(5, 0).back().session_count, 120);
+  const auto saturated = FillPenalizedCluster(1, 5);
+  EXPECT_NEAR(saturated[0].session_count, saturated[1].session_count, 2);
+}
+
 TEST(OrchestratorSelectionTest, SpreadsHotKeyByThreadsIfACapacityIsUnknown) {
   auto candidates = MakeCandidates();
   candidates[0].session_capacity = 1000;

@@ -1,0 +1,76 @@
+#include "gateway/session_client/migration.h"
+
+namespace moeserve {
+namespace {
+
+// The first session's tokens in which a migration must gain one. The least gain
+// for which it starts takes 7.
+constexpr int kMaxTokensWithoutGain = 16;
+
+}  // namespace
+
+Migration::Migration(OrchestratorLink& link, wire::StartSession command,
+                     const RoutingRequest& request, SessionMoveCause cause,
+                     const MovePlan& plan, MoveBudget& budget,
+                     TokenHandler on_token)
+    : link_(&link),
+      cause_(cause),
+      plan_(plan),
+      budget_(&budget),
+      has_prefix_source_(!command.prefix_source().empty()),
+      session_id_(link.StartSession(std::move(command), request, *this)),
+      on_token_(std::move(on_token)) {
+  budget.Charge(plan);
+}
+
+Migration::Migration(OrchestratorLink& link, uint64_t session_id,
+                     TokenHandler on_token)
+    : link_(&link),
+      is_admitted_(true),
+      session_id_(session_id),
+      on_token_(std::move(on_token)) {
+  link.SetObserver(session_id, *this);
+}
+
+void Migration::CloseSession() {
+  if (has_session()) std::exchange(link_, nullptr)->CloseSession(session_id_);
+}
+
+std::pair<OrchestratorLink*, uint64_t> Migration::ReleaseSession(
+    SessionObserver& observer) {
+  link_->SetObserver(session_id_, observer);
+  return {std::exchange(link_, nullptr), session_id_};
+}
+
+void Migration::RecordLeadingToken(int token_count) {
+  if (is_stalled_session()) return CloseSession();
+  if (!position_) return;
+  if (token_count - *position_ < min_lag_) {
+    min_lag_ = token_count - *position_;
+    min_lag_token_count_ = token_count;
+  } else if (token_count - min_lag_token_count_ >= kMaxTokensWithoutGain) {
+    CloseSession();
+  }
+}
+
+// A fetch needs the first session's orchestrator.
+bool Migration::CanTakeOver(TimePoint now) const {
+  return has_session() && !is_stalled_session() && !is_fetching() &&
+         link_->IsAvailable(now) && !link_->IsSuspected(now);
+}
+
+absl::Status Migration::HandleToken(const wire::GeneratedToken& token) {
+  position_ = token.position();
+  return TokenHandler(on_token_)(token);
+}
+
+void Migration::HandleRefusal(const std::string& /*reason*/) {
+  if (!is_admitted_) budget_->Refund(plan_);
+  HandleLoss();
+}
+
+void Migration::HandleStall() {
+  if (!is_stalled_session()) CloseSession();
+}
+
+}  // namespace moeserve

@@ -1,0 +1,47 @@
+#include "gateway/session_client/orchestrator_pace.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/latency_limits.h"
+
+namespace moeserve {
+namespace {
+
+// A report covers a quarter of a pass, so one retransmission can double it.
+constexpr Duration kPaceAveragingTime = std::chrono::milliseconds(300);
+// A starved orchestrator's pass exceeds all three.
+constexpr double kMinStarvedGapFraction = 1.25;
+constexpr double kMinStarvedMedianRatio = 1.5;
+constexpr Duration kMinStarvedPassTime = kMaxTokenGap * 3 / 10;
+constexpr Duration kStarvationDecayTime = std::chrono::seconds(60);
+// The starved time that halves a share.
+constexpr double kHalfShareStarvedSeconds = 0.5;
+// Bounds the time until an orchestrator has half of its share again, to 3 min.
+constexpr double kMaxStarvedSeconds = 10;
+
+}  // namespace
+
+void OrchestratorPace::RecordLoad(const wire::OrchestratorLoad& load,
+                                  double median_gap_fraction,
+                                  Duration interval) {
+  const double seconds = ToSeconds(interval);
+  gap_fraction_ =
+      std::lerp(gap_fraction_,
+                double{std::max(load.gap_fraction(), load.min_gap_fraction())},
+                std::min(1.0, seconds / ToSeconds(kPaceAveragingTime)));
+  is_starved_ =
+      gap_fraction_ > std::max(kMinStarvedGapFraction,
+                               kMinStarvedMedianRatio * median_gap_fraction) &&
+      gap_fraction_ * load.gap_limit_seconds() > ToSeconds(kMinStarvedPassTime);
+  starved_seconds_ *= std::exp(-seconds / ToSeconds(kStarvationDecayTime));
+  // Without sessions, the report is that of its last pass.
+  if (is_starved_ && load.session_count() > 0)
+    starved_seconds_ = std::min(kMaxStarvedSeconds, starved_seconds_ + seconds);
+}
+
+double OrchestratorPace::GetStarvationPenalty() const {
+  return starved_seconds_ / (starved_seconds_ + kHalfShareStarvedSeconds);
+}
+
+}  // namespace moeserve
