@@ -27,7 +27,7 @@ The limit now rises only after the round trips have exceeded it for 48 passes, i
 | S = 1, 120 requests/s | Not run | 0.5%, with nearly all refused. Not solved |
 | Refusals at 40 requests/s with a one-way delay of 3 ms | None | None; 104 with 96 passes |
 
-One machine is not affected. A slow network can refuse requests during its first 48 passes. The simulation has no pairs, and the full-size step's calls took 4.6 ms on average,
+One machine is not affected. A slow network could refuse requests during its first 48 passes, which [a ping later fixed](../bugs/serving/new-orchestrator-refuses-on-a-slow-network.md). The simulation has no pairs, and the full-size step's calls took 4.6 ms on average,
 so I cannot say that this was its cause.
 
 ## What failed

@@ -389,5 +389,29 @@ TEST_P(RoundTripTest, LightLoadIsAdmittedSoonAfterRoundTripsLengthen) {
 INSTANTIATE_TEST_SUITE_P(Delays, RoundTripTest,
                          testing::Range(1000, 2700, 100));
 
+// The parameter is the round trip in microseconds, which exceeds the gap limit.
+using ColdRoundTripTest = RoundTripTest;
+
+TEST_P(ColdRoundTripTest, NewOrchestratorRefusesNothingOfALightLoad) {
+  Scenario scenario{
+      .window = {0, 10},
+      .cluster = {.layout = Layout::kSeparateRoles,
+                  .machine_count = 4,
+                  .core_count = 8,
+                  .network = {.median_delay =
+                                  std::chrono::microseconds(GetParam() / 2),
+                              .delay_sigma = 0.1}},
+      .traffic = {.rate = 0}};
+  const int tenant = AddFlood(scenario, {.rate = 20,
+                                         .request_count = 200,
+                                         .prompt_length = 100,
+                                         .max_tokens = 80});
+
+  EXPECT_THAT(CountErrors(RunScenario(scenario), tenant), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, ColdRoundTripTest,
+                         testing::Values(2200, 3000, 6000, 20000));
+
 }  // namespace
 }  // namespace moeserve::simulation

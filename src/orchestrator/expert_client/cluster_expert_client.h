@@ -44,6 +44,9 @@ class ClusterExpertClient : public ExpertClient {
 
   void CallExperts(std::shared_ptr<ExpertBatch> batch,
                    Handlers handlers) override;
+  Duration GetIdleRoundTripTime() const override {
+    return hosts_.idle_round_trip_time().value_or(Duration::zero());
+  }
 
  private:
   // Each missing expert of a row is in `deferred_rows` or in exactly one call

@@ -62,6 +62,9 @@ class ExpertClient {
   // Routes, hedges and retries until every row has its result.
   virtual void CallExperts(std::shared_ptr<ExpertBatch> batch,
                            Handlers handlers) = 0;
+
+  // Returns the shortest ping of a new connection to another machine, or zero.
+  virtual Duration GetIdleRoundTripTime() const { return {}; }
 };
 
 }  // namespace moeserve

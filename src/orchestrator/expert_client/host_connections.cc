@@ -151,6 +151,9 @@ void HostConnections::Connect(Host& host) {
                 host.is_local = connection.is_local();
                 host.is_connected = true;
                 host.connect_deadline = {};
+                if (host.is_same_machine) return;
+                host.open_time = Clock::now();
+                SendControl(host, {ExpertControl::Kind::kPing});
               },
           .on_frame =
               [this, &host](Connection& /*connection*/, Frame frame) {
@@ -163,9 +166,18 @@ void HostConnections::Connect(Host& host) {
               }});
 }
 
+void HostConnections::RecordPong(Host& host) {
+  host.ClearPing();
+  if (const auto open_time = std::exchange(host.open_time, std::nullopt)) {
+    idle_round_trip_time_ =
+        std::min(Clock::now() - *open_time,
+                 idle_round_trip_time_.value_or(Duration::max()));
+  }
+}
+
 absl::Status HostConnections::HandleFrame(Host& host, Frame frame) {
   host.liveness.RecordMessage();
-  if (frame.type == MessageType::kExpertControl) host.ClearPing();
+  if (frame.type == MessageType::kExpertControl) RecordPong(host);
   if (frame.type != MessageType::kExpertReply) return absl::OkStatus();
   ASSIGN_OR_RETURN(const ExpertReply reply,
                    ParseExpertReply(std::move(frame.payload)));

@@ -39,6 +39,10 @@ class HostConnections {
 
   bool HasConnectedHost() const;
   bool HasResponsiveHost() const;
+  // As in ExpertClient.
+  std::optional<Duration> idle_round_trip_time() const {
+    return idle_round_trip_time_;
+  }
 
   // Pings the hosts that the table calls unreachable, and returns those that
   // have sent a message within the liveness timeout.
@@ -66,6 +70,7 @@ class HostConnections {
 
     wire::MemberState member_state = wire::MEMBER_STATE_ACTIVE;
     std::optional<RpcClient> client;
+    std::optional<TimePoint> open_time;  // Until the connection's first pong.
     // Of the first ping since the last pong. Unlike `liveness`, replies do not
     // reset it.
     std::optional<Duration> ping_age;
@@ -73,6 +78,7 @@ class HostConnections {
   };
 
   void Connect(Host& host);
+  void RecordPong(Host& host);
   void CheckConnection(Host& host, Duration elapsed);
   absl::Status HandleFrame(Host& host, Frame frame);
   void HandleDisconnect(Host& host, const absl::Status& reason);
@@ -82,6 +88,7 @@ class HostConnections {
   const ExpertClientOptions options_;
   const Handlers handlers_;
   std::map<std::string, Host> hosts_;  // By address.
+  std::optional<Duration> idle_round_trip_time_;
 };
 
 }  // namespace moeserve

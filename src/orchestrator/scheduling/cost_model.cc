@@ -163,8 +163,10 @@ void CostModel::UpdateNetworkWindows(int cohort_count) {
 }
 
 double CostModel::GetPersistentNetworkSeconds() const {
-  return HasLocalExperts() ? GetMinNetworkSeconds()
-                           : layer_count_ * previous_window_network_seconds_;
+  if (HasLocalExperts()) return GetMinNetworkSeconds();
+  return layer_count_ *
+         std::max(previous_window_network_seconds_,
+                  std::min(idle_round_trip_seconds_, min_network_seconds_));
 }
 
 void CostModel::RecordSampling(int row_count, Duration task_time) {

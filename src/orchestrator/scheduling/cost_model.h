@@ -46,6 +46,10 @@ class CostModel {
     min_network_seconds_ = phases_.urgent.network_seconds;
   }
 
+  void set_idle_round_trip_time(Duration time) {
+    idle_round_trip_seconds_ = ToSeconds(time);
+  }
+
   // Returns the orchestrator's task time for `load` at one layer.
   double GetTaskSeconds(Priority priority, RowLoad load) const;
 
@@ -80,7 +84,7 @@ class CostModel {
   }
 
   // With remote experts, the minimum of that time over the last 48 to 96 passes
-  // of a stream, and 0 during the first 48.
+  // of a stream. It is at least the part that the idle round trip explains.
   double GetPersistentNetworkSeconds() const;
 
   // A high quantile of the arguments of RecordPrefillError().
@@ -129,6 +133,7 @@ class CostModel {
   // The minima of `min_network_seconds_` in two consecutive windows of passes.
   double previous_window_network_seconds_ = 0;
   double current_window_network_seconds_ = 0;
+  double idle_round_trip_seconds_ = 0;
   double window_pass_count_ = 0;
   double current_layer_seconds_ = 0;
   // Of a decode layer, without the network time of its rows.

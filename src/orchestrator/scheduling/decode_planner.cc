@@ -55,8 +55,9 @@ DecodePlanner::DecodePlanner(const CostModel& cost_model,
     : cost_model_(cost_model), fair_queue_(fair_queue), options_(options) {}
 
 // If round trips alone exceed the limit, refusing requests would gain nothing.
-// The cluster's own traffic can also lengthen them that much, so refusals must
-// first have failed to shorten them. See journal/design/cohort-feedback.md.
+// The cluster's own traffic can also lengthen them that much, so idle ones must
+// exceed it too, or refusals must have failed to shorten them. See
+// journal/design/cohort-feedback.md.
 double DecodePlanner::GetGapLimitSeconds() const {
   const double limit_seconds = ToSeconds(options_.gap_limit);
   return cost_model_.GetPersistentNetworkSeconds() > limit_seconds

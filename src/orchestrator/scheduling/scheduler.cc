@@ -260,6 +260,8 @@ void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence,
 
 void Scheduler::RunMaintenance() {
   const TimePoint now = Clock::now();
+  context_.cost_model.set_idle_round_trip_time(
+      context_.expert_client.GetIdleRoundTripTime());
   context_.fair_queue.RemoveIdleAccounts();
   publisher_.RemoveDestroyedSequences();
   memory_.ReleaseUnusedMemory(
