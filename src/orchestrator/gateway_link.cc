@@ -210,6 +210,7 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
                        start.known_tokens().end()},
       .reason = start.reason(),
       .has_alternative = start.has_alternative(),
+      .is_cluster_overloaded = start.is_cluster_overloaded(),
       .wait_time = FromSeconds(start.wait_seconds()),
       .unpaced_token_count = start.unpaced_token_count(),
       .is_tenant_flooding = start.is_tenant_flooding(),

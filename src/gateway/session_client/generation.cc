@@ -140,6 +140,7 @@ wire::StartSession Generation::MakeStartCommand() const {
       task_.known_tokens.empty() ? task_.publication_time
                                  : std::min(task_.publication_time,
                                             wire::PUBLICATION_TIME_LAST_TOKEN));
+  command.set_is_cluster_overloaded(pool_.overload_detector().IsOverloaded());
   command.set_is_tenant_flooding(task_.is_tenant_flooding);
   command.set_unpaced_token_count(
       std::max(0, task_.client_token_count - kPacedCatchUpTokenCount));
@@ -180,6 +181,8 @@ void Generation::StartSession() {
       tried_addresses_.clear();
       return Schedule(kRecoveryRetryDelay, [this] { StartSession(); });
     }
+    if (is_new() && !refusal_reason_.empty())
+      pool_.overload_detector().RecordRefusal();
     return ScheduleFailure(
         Duration::zero(),
         refusal_reason_.empty()
@@ -396,6 +399,7 @@ void Generation::HandleAdmission(int cached_token_count) {
     return observer_.HandleReplayAdmission(
         std::clamp(cached_token_count, 0, GetReplayTokenCount() - 1));
   }
+  pool_.overload_detector().RecordAdmission();
   observer_.HandleAdmission(
       std::clamp<int>(cached_token_count, 0, task_.request->prompt.size() - 1));
 }

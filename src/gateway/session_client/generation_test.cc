@@ -142,6 +142,20 @@ TEST_F(GenerationTest, TriesEachOrchestratorOnceBeforeRefusing) {
   EXPECT_EQ(second->starts.size(), 1);
 }
 
+TEST_F(GenerationTest, ReportsAnOverloadAfterManyRefusals) {
+  first_->is_refusing = true;
+
+  for (int index = 0; index < 12; ++index) {
+    failure_ = absl::OkStatus();
+    Start();
+    WaitForFailure().IgnoreError();
+  }
+
+  ASSERT_EQ(first_->starts.size(), 12);
+  EXPECT_FALSE(first_->starts.at(10).is_cluster_overloaded());
+  EXPECT_TRUE(first_->starts.at(11).is_cluster_overloaded());
+}
+
 TEST_F(GenerationTest, WaitsForNewOrchestratorAndReplaysKnownTokens) {
   first_->cached_token_count = 2;
   StartPartialGeneration();

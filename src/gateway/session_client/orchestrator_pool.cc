@@ -39,7 +39,10 @@ OrchestratorPool::OrchestratorPool(
       options_(std::move(options)),
       on_other_frame_(std::move(on_other_frame)),
       timer_(event_loop, kMaintenanceInterval, [this] { MaintainLinks(); }),
-      probe_timer_(event_loop, kProbeInterval, [this] { ProbeSlowLinks(); }) {}
+      probe_timer_(event_loop, kProbeInterval, [this] {
+        ProbeSlowLinks();
+        overload_detector_.ExpireRefusals();
+      }) {}
 
 bool OrchestratorPool::IsLastResort(const OrchestratorLink& link,
                                     TimePoint now) const {

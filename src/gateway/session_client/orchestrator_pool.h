@@ -17,6 +17,7 @@
 #include "gateway/session_client/tenant_streams.h"
 #include "net/rpc/periodic_timer.h"
 #include "protocol/cluster/cluster.pb.h"
+#include "protocol/session/overload_detector.h"
 
 namespace moeserve {
 
@@ -101,9 +102,16 @@ class OrchestratorPool {
   const SilenceMeter& pause_meter() const { return pause_meter_; }
   MoveBudget& move_budget() { return move_budget_; }
   SignatureTable& signatures() { return signatures_; }
+  // Counts the new requests that are admitted, or refused in every attempt.
+  OverloadDetector& overload_detector() { return overload_detector_; }
   TenantStreams& tenant_streams() { return tenant_streams_; }
 
  private:
+  // Refusals per admission. The stricter admission of an overload refuses more
+  // itself, so a lower value would prolong a mild one.
+  static constexpr double kOverloadRefusalFraction = 0.25;
+  static constexpr int kMaxBurstRefusalCount = 10;
+
   struct Entry {
     std::shared_ptr<OrchestratorLink> link;
     std::optional<SpeedProbe> probe;
@@ -150,6 +158,8 @@ class OrchestratorPool {
   SignatureTable signatures_;
   TenantStreams tenant_streams_;
   SilenceMeter pause_meter_;  // By `timer_`.
+  OverloadDetector overload_detector_{kOverloadRefusalFraction,
+                                      kMaxBurstRefusalCount};
   PeriodicTimer timer_;
   PeriodicTimer probe_timer_;
 };

@@ -42,6 +42,7 @@ struct SequenceRequest {
   // As in wire::StartSession.
   wire::StartReason reason = wire::START_REASON_NEW;
   bool has_alternative = false;
+  bool is_cluster_overloaded = false;
   Duration wait_time{};
   int unpaced_token_count = 0;
   bool is_tenant_flooding = false;

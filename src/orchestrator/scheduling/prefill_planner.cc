@@ -52,10 +52,16 @@ constexpr double kCacheRankSeconds = 0.2;
 // A tenant's prefix is less of a long prompt, which would be refused more
 // often.
 constexpr double kMinRankedCacheFraction = 0.5;
-// The rate, per admission, and the size of a token bucket of refusals. Once it
-// is empty, the excess load is an overload rather than a burst.
+// Fractions of the first-token limit in an overload between machines: what is
+// reserved for the time outside the orchestrator, and the wait that a prompt
+// keeps regardless. See journal/design/overload-signal.md.
+constexpr double kOverloadMarginFraction = 0.15;
+constexpr double kMinOverloadWaitFraction = 0.1;
+// The rate, per admission, and the size of the OverloadDetector's bucket.
 constexpr double kBurstRefusalFraction = 0.02;
-constexpr double kMaxBurstRefusalCount = 20;
+constexpr int kMaxBurstRefusalCount = 20;
+// Admissions for which an overload outlasts a gateway's report of it.
+constexpr int kReportedOverloadAdmissionCount = 10;
 
 bool IsDeferrable(const SequenceRequest& request) {
   return request.is_tenant_flooding && !request.is_accepted();
@@ -70,7 +76,8 @@ PrefillPlanner::PrefillPlanner(const CostModel& cost_model,
     : cost_model_(cost_model),
       fair_queue_(fair_queue),
       decode_planner_(decode_planner),
-      options_(options) {
+      options_(options),
+      overload_detector_(kBurstRefusalFraction, kMaxBurstRefusalCount) {
   UpdatePlan();
 }
 
@@ -99,6 +106,8 @@ void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
       !sequence->request.is_accepted() &&
       (group == committed_groups_.end() || group->second.expired());
   if (!can_expire) committed_position_count_ += sequence->tokens.size();
+  if (sequence->request.is_cluster_overloaded)
+    overload_detector_.RecordOverload(kReportedOverloadAdmissionCount);
   const bool has_wait_limit =
       IsOverloaded() && !sequence->request.is_tenant_flooding;
   entries_.push_back({std::move(sequence), can_expire,
@@ -150,6 +159,19 @@ void PrefillPlanner::UpdateWindow() {
                                      Priority::kBackground, cohort_load_));
 }
 
+// It needs a large excess of load, so that a newer prompt uses the time.
+Duration PrefillPlanner::GetOverloadMargin(const Entry& entry) const {
+  if (!entry.sequence->request.is_cluster_overloaded ||
+      cost_model_.HasLocalExperts()) {
+    return Duration::zero();
+  }
+  const double limit_seconds = ToSeconds(options_.first_token_limit);
+  return FromSeconds(std::clamp(
+      ToSeconds(entry.latest_start_time - entry.sequence->arrival_time) -
+          kMinOverloadWaitFraction * limit_seconds,
+      0.0, kOverloadMarginFraction * limit_seconds));
+}
+
 void PrefillPlanner::UpdatePlan() {
   UpdateWindow();
   std::erase_if(entries_, [](const Entry& entry) {
@@ -173,6 +195,7 @@ void PrefillPlanner::UpdatePlan() {
           std::min(entry.latest_start_time,
                    entry.sequence->arrival_time + max_wait_time);
     }
+    if (entry.can_expire) entry.latest_start_time -= GetOverloadMargin(entry);
     entry.launch_duration = FromSeconds(entry.service_seconds / service_rate_);
     queued_seconds_ += entry.service_seconds;
     if (!entry.can_expire) committed_seconds_ += entry.service_seconds;
@@ -333,10 +356,6 @@ std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(
       ->sequence;
 }
 
-bool PrefillPlanner::IsOverloaded() const {
-  return refusal_debt_ > kMaxBurstRefusalCount;
-}
-
 // The Moore-Hodgson algorithm: in the order of deadlines, leave out the longest
 // prompt so far whenever one would be late.
 const PrefillPlanner::Entry* PrefillPlanner::SelectForFewestRefusals(
@@ -401,19 +420,6 @@ const PrefillPlanner::Entry* PrefillPlanner::SelectByFairShare(
        next->latest_start_time < admitted.front()->latest_start_time &&
        CanMeetDeadlines(admitted, now + next->launch_duration));
   return can_pass ? next : admitted.front();
-}
-
-void PrefillPlanner::RecordAdmission() {
-  refusal_debt_ = std::max(0.0, refusal_debt_ - kBurstRefusalFraction);
-}
-
-void PrefillPlanner::RecordRefusal() {
-  refusal_debt_ = std::min(refusal_debt_, kMaxBurstRefusalCount) + 1;
-  has_recent_refusal_ = true;
-}
-
-void PrefillPlanner::ExpireRefusals() {
-  if (!std::exchange(has_recent_refusal_, false)) refusal_debt_ = 0;
 }
 
 std::vector<std::shared_ptr<Sequence>> PrefillPlanner::ListExpiredSequences(

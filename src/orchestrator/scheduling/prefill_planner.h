@@ -9,6 +9,7 @@
 #include "absl/functional/function_ref.h"
 #include "base/latency_limits.h"
 #include "orchestrator/scheduling/decode_planner.h"
+#include "protocol/session/overload_detector.h"
 
 namespace moeserve {
 
@@ -36,11 +37,11 @@ class PrefillPlanner {
   void CommitGroup(uint64_t group_id);
 
   // The ratio of these calls distinguishes a burst from an overload.
-  void RecordAdmission();
-  void RecordRefusal();
-  // Ends an overload if RecordRefusal() has not run since the previous call.
-  void ExpireRefusals();
-  bool IsOverloaded() const;
+  void RecordAdmission() { overload_detector_.RecordAdmission(); }
+  void RecordRefusal() { overload_detector_.RecordRefusal(); }
+  // Call it periodically; see OverloadDetector.
+  void ExpireRefusals() { overload_detector_.ExpireRefusals(); }
+  bool IsOverloaded() const { return overload_detector_.IsOverloaded(); }
 
   // Returns whether a late request would delay no other prompt.
   bool HasIdlePrefill(RowLoad in_flight_load) const;
@@ -107,6 +108,8 @@ class PrefillPlanner {
   using EntryList = std::vector<const Entry*>;
 
   void UpdateWindow();
+  // Returns by how much an overload advances the latest start time of `entry`.
+  Duration GetOverloadMargin(const Entry& entry) const;
   // Returns for how long after its latest start time a prompt may still start.
   Duration GetGraceTime() const;
   bool IsNearlyIdle(RowLoad in_flight_load) const;
@@ -136,8 +139,7 @@ class PrefillPlanner {
   RowLoad cohort_load_;
   double service_rate_ = 1;
   TimePoint paced_launch_time_;
-  double refusal_debt_ = 0;  // Tokens taken from the bucket of refusals.
-  bool has_recent_refusal_ = false;
+  OverloadDetector overload_detector_;
 };
 
 }  // namespace moeserve

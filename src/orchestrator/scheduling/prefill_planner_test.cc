@@ -106,6 +106,37 @@ TEST_F(PrefillPlannerTest, OverloadLimitsOnlyTheWaitOfLaterPrompts) {
   EXPECT_EQ(CountExpired(), 1);
 }
 
+TEST_F(PrefillPlannerTest, GatewayStartsAnOverloadThatAdmissionsEnd) {
+  AddPrompt({.is_cluster_overloaded = true}, 100);
+  prefill_planner_.RecordAdmission();
+  EXPECT_TRUE(prefill_planner_.IsOverloaded());
+
+  for (int index = 0; index < 10; ++index) prefill_planner_.RecordAdmission();
+
+  EXPECT_FALSE(prefill_planner_.IsOverloaded());
+}
+
+TEST_F(PrefillPlannerTest, RemoteOverloadReservesTimeButLetsAPromptWait) {
+  RecordRemotePasses(20, kTrainingLoad, /*round_trip_seconds=*/0.001);
+  for (const int limit_ms : {1000, 500}) {
+    options_.first_token_limit = std::chrono::milliseconds(limit_ms);
+    const auto sequence = AddPrompt({.is_cluster_overloaded = true}, 500);
+    const Duration slack =
+        options_.first_token_limit -
+        prefill_planner_.PredictPrefillTime(sequence->GetUnscheduledLoad());
+    const Duration max_wait_time =
+        std::max(options_.first_token_limit / 10,
+                 slack - options_.first_token_limit * 15 / 100);
+    ASSERT_GT(slack, max_wait_time + std::chrono::milliseconds(2));
+
+    now_ += max_wait_time - std::chrono::milliseconds(1);
+    EXPECT_EQ(CountExpired(), 0);
+    now_ += std::chrono::milliseconds(2);
+    EXPECT_EQ(CountExpired(), 1);
+    sequence->state = Sequence::State::kReleased;
+  }
+}
+
 TEST_F(PrefillPlannerTest, SmallTenantPassesBacklogOfAnother) {
   for (int index = 0; index < 100; ++index) AddPrompt({.tenant = 0}, 500);
   fair_queue_.RecordAdmission(*SelectSequence()->account, /*is_replay=*/false,
