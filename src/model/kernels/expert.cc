@@ -114,7 +114,9 @@ class BatchRunner {
   // one batch; see RunExpertPart().
   HWY_INLINE void Start(ExpertShape shape,
                         std::span<const ExpertInvocation> batches,
-                        PanelRange range, float* activations) {
+                        int max_row_count, PanelRange range,
+                        float* activations) {
+    max_row_count_ = max_row_count;
     range_ = range;
     activations_ = activations;
     shape_ = shape;
@@ -154,7 +156,7 @@ class BatchRunner {
     inputs_.Reset(row_count, max_column_count);
     // Growing it would leave freed blocks resident; unused rows are not.
     results_ = {float_storage_.Reserve(
-                    kMaxBatchSize * FloatBatch::GetRowSize(max_column_count)),
+                    max_row_count_ * FloatBatch::GetRowSize(max_column_count)),
                 max_column_count};
     passes_ = PassPlan(row_count);
   }
@@ -258,6 +260,7 @@ class BatchRunner {
   }
 
   ExpertShape shape_;
+  int max_row_count_ = 0;
   PanelRange range_{};
   float* activations_ = nullptr;
   std::span<const ExpertInvocation> batches_;  // Those after `batch_`.
@@ -289,8 +292,11 @@ void RunPanels(ExpertShape shape, std::span<const ExpertInvocation> invocations,
   }
   schedule.Plan(shape, invocations, range);
   if (schedule.panels().empty()) return;
-  for (int queue = 0; queue < PanelSchedule::kQueueCount; ++queue)
-    runners[queue].Start(shape, schedule.GetBatches(queue), range, activations);
+  for (int queue = 0; queue < PanelSchedule::kQueueCount; ++queue) {
+    runners[queue].Start(shape, schedule.GetBatches(queue),
+                         PanelSchedule::kMaxRowCounts[queue], range,
+                         activations);
+  }
   WeightPrefetcher prefetcher(schedule);
   for (const PanelSchedule::Panel& panel : schedule.panels()) {
     runners[panel.queue].RunPanel(panel, prefetcher);

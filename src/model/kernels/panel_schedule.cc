@@ -36,7 +36,8 @@ void PanelSchedule::Plan(ExpertShape shape,
       const size_t size = GetPartSize(inputs.size(), kMaxBatchSize);
       const ExpertInvocation batch = {weights, inputs.first(size),
                                       outputs.first(size)};
-      queues_[count_rows_above_mean(batch) < 0].push_back(batch);
+      queues_[count_rows_above_mean(batch) < 0 && size <= kMaxRowCounts[1]]
+          .push_back(batch);
       inputs = inputs.subspan(size);
       outputs = outputs.subspan(size);
     }
@@ -56,12 +57,13 @@ void PanelSchedule::Plan(ExpertShape shape,
                   range.begin * GetPanelByteSize(shape.hidden_size)};
   };
   std::array<Cursor, kQueueCount> cursors = {start_batch(0), start_batch(0)};
-  // The arithmetic so far beyond the mean for the same weights. It ends at 0,
-  // so the queue that it selects is never exhausted.
+  // The arithmetic so far beyond the mean for the same weights.
   int64_t excess = 0;
   panels_.resize(batch_count * (range.end - range.begin));
   for (Panel& panel : panels_) {
-    const uint16_t queue = excess > 0 || cursors[0].batch == queues_[0].size();
+    const uint16_t queue =
+        (excess > 0 && cursors[1].batch < queues_[1].size()) ||
+        cursors[0].batch == queues_[0].size();
     Cursor& cursor = cursors[queue];
     const ExpertInvocation& batch = queues_[queue][cursor.batch];
     const uint32_t size = GetPanelByteSize(cursor.index < gate_up_panel_count

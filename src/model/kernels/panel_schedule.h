@@ -42,12 +42,16 @@ struct PanelRange {
 // The order in which RunExperts() multiplies panels.
 //
 // A batch with few rows is bound by DRAM, and one with many by arithmetic. The
-// batches form two queues, above and below the mean row count, whose panels
+// batches form two queues, with many rows and with few, whose panels
 // alternate so that any short interval has the mean ratio of arithmetic to
 // weights. Weights are then prefetched at a constant rate.
 class PanelSchedule {
  public:
   static constexpr int kQueueCount = 2;
+  // The most rows of a batch in each queue. A batch with more than the second
+  // hides its own weight reads, and would enlarge that queue's scratch memory.
+  static constexpr std::array<int, kQueueCount> kMaxRowCounts = {kMaxBatchSize,
+                                                                 18};
   // Prefetched weights must stay in the L2 cache until they are used.
   static constexpr size_t kMaxPrefetchDistance = 256 << 10;
 
@@ -64,8 +68,8 @@ class PanelSchedule {
   void Plan(ExpertShape shape, std::span<const ExpertInvocation> invocations,
             PanelRange range);
 
-  // Each batch has 1 to kMaxBatchSize rows. Its panels are in ascending order
-  // and follow those of the previous batch of `queue`.
+  // Each batch has 1 to kMaxRowCounts[queue] rows. Its panels are in ascending
+  // order and follow those of the previous batch of `queue`.
   std::span<const ExpertInvocation> GetBatches(int queue) const {
     return queues_[queue];
   }

@@ -44,6 +44,16 @@ TEST_F(PanelScheduleTest, AlternatesLargeAndSmallBatches) {
               11, 2);
 }
 
+TEST_F(PanelScheduleTest, KeepsLargeBatchBelowTheMeanOutOfTheSecondQueue) {
+  Plan({kMaxBatchSize, kMaxBatchSize, 2, 30});
+
+  EXPECT_EQ(schedule_.GetBatches(1).size(), 1);
+  EXPECT_EQ(
+      std::ranges::count(schedule_.panels(), 0, &PanelSchedule::Panel::queue),
+      60);
+  EXPECT_EQ(schedule_.panels().size(), 80);
+}
+
 TEST_F(PanelScheduleTest, PrefetchesMostWeightsDuringPasses) {
   constexpr int kPassRowCount = 6;
   constexpr int kStepSize = 256;
