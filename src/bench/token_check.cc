@@ -88,11 +88,10 @@ absl::Status VerifyRecords(const ReferenceModel& model, double fraction,
   }
   return RunReferenceTasks("verified", selected.size(), [&](int index) {
     RequestRecord& record = *selected[index];
-    return VerifyRecord(
-        model, record,
-        grammar && record.request.is_structured
-            ? tokenizer->MakeFilter(grammar, record.request.prompt)
-            : nullptr);
+    return VerifyRecord(model, record,
+                        grammar && record.request.is_structured
+                            ? tokenizer->MakeFilter(grammar)
+                            : nullptr);
   });
 }
 

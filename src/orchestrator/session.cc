@@ -38,8 +38,8 @@ absl::StatusOr<std::unique_ptr<Session>> Session::Start(
       session->tokens_.push_back({.token = token});
   }
   PrepareScoring(request);
-  request.generation.sampling.filter = tokenizer.MakeFilter(
-      request.generation.grammar, request.generation.prompt);
+  request.generation.sampling.filter =
+      tokenizer.MakeFilter(request.generation.grammar);
   request.on_token = [self = session.get()](int /*position*/,
                                             const SampledToken& token) {
     return self->HandleToken(token);

@@ -121,18 +121,3 @@ def test_constraint_keeps_a_valid_answer(start_cluster, mode):
     print(f"{mode}: {len(valid_pairs)} of {len(pairs)} answers are valid without the constraint")
     assert len(valid_pairs) > len(pairs) / 2
     assert [pair for pair in valid_pairs if pair[0] != pair[1]] == []
-
-
-@pytest.mark.skipif(not MODEL_DIRECTORY, reason="needs MOESERVE_GRANITE_DIRECTORY")
-def test_bounded_number_has_the_value_of_the_prompt(start_cluster):
-    client = start_cluster(model_dir=MODEL_DIRECTORY, orchestrator_flag=NO_ADMISSION_LIMITS,
-                           no_pinning=True).make_client()
-    fraction = {"type": "number", "minimum": 0, "maximum": 1}
-
-    for fact, key, schema, expected in [
-            ("The learning rate is 2e-5.", "rate", fraction, 2e-5),
-            ("The p-value is 3 × 10^-8.", "p", fraction, 3e-8),
-            ("The distance is 1.496e8 km.", "km", INTEGER, 1.496e8),
-            ("The error is 7e-6 and the chance of rain 70%.", "chance", fraction, 0.7),
-            ("The discount is 5 percent.", "discount", fraction, 0.05)]:
-        assert compare_answers(client, "required", fact, {key: schema})[1] == {key: expected}

@@ -8,7 +8,7 @@
 
 **Fix.** A `DECIMAL` node checks any spelling with exact arithmetic.
 
-**Still open**, [unless the prompt has the number](copied-number-loses-exponent.md). An `integer` cannot be spelled 8.1e9, [nor a number up to 1 as 2e-5](masked-model-drifts.md). The first version of the fix allowed it, and Granite then turned an amount of 2.5 euros into 2.5e50: a mask must decide at the `1` or `5`, before it knows whether an exponent follows. `test_integer_may_have_a_fraction_before_its_exponent` is expected to fail.
+**Still open.** An `integer` cannot be spelled 8.1e9, [nor a number up to 1 as 2e-5](masked-model-drifts.md). The first version of the fix allowed it, and Granite then turned an amount of 2.5 euros into 2.5e50: a mask must decide at the `1` or `5`, before it knows whether an exponent follows. `test_integer_may_have_a_fraction_before_its_exponent` is expected to fail.
 
 **Cost.** An integer can be written as `1e3`, which JSON Schema allows and some decoders refuse.
 

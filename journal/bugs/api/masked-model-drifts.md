@@ -18,6 +18,6 @@ and keeping whitespace turned $12.50 into 12 cents.
 **Cost.** Those valid outputs are masked, as in 0.8.0; `docs/structured-output.md` lists them. An integer of 2.5 can become 2500, as in 0.8.0.
 
 **Still open.** With `maximum: 1`, Granite writes 2e-5 as `1e-5` (0.8.0: 0.0002), since the mask cannot tell its `2` from that of 25 percent.
-That is [fixed for a number of the prompt](copied-number-loses-exponent.md). For others, `test_number_may_exceed_its_maximum_before_its_exponent` is expected to fail.
+[An attempt](copied-number-loses-exponent.md) was undone. `test_number_may_exceed_its_maximum_before_its_exponent` is expected to fail.
 
 **Tests.** `AllowsUnlistedKeysOnlyIfTheSchemaAsksForThem`, `RareStartOfAFormatNeedsAnotherKeyword`, `MasksDigitsThatOnlyAnExponentMakesValid`, `SecondDrawDoesNotPostponeTheDecision`.

@@ -27,8 +27,7 @@ std::vector<TokenId> ListAsciiWords() {
 // Takes the first allowed token from a random id on.
 std::vector<TokenId> GenerateConstrainedOutput(const GenerationRequest& request,
                                                std::minstd_rand& random) {
-  const TokenFilter filter =
-      GetTokenizer().MakeFilter(request.grammar, request.prompt);
+  const TokenFilter filter = GetTokenizer().MakeFilter(request.grammar);
   const auto is_ascii = [](unsigned char byte) { return byte < 0x80; };
   std::vector<TokenId> output;
   while (std::ssize(output) < request.max_tokens &&

@@ -21,8 +21,6 @@ constexpr int kMaxExponentZeroCount = 4;  // Leading zeros.
 // exponent.
 constexpr int kMinPlainOrder = -4;
 constexpr int kMaxPlainOrder = 15;
-// Limits the work for one byte. A longer prefix keeps its candidates.
-constexpr int kMaxPromptCandidateCount = 16;
 constexpr int kUnboundedExponent = 100'000'000;
 
 // Returns `value` in units of 10^`unit`, which must not exceed `exponent`.
@@ -163,11 +161,9 @@ bool IsLess(const wire::DecimalValue& left, const wire::DecimalValue& right) {
   return ScaleDecimal(left, unit) < ScaleDecimal(right, unit);
 }
 
-bool DecimalState::ConsumeByte(const wire::DecimalRange& range, int byte,
-                               std::span<const PromptNumber> prompt_numbers) {
+bool DecimalState::ConsumeByte(const wire::DecimalRange& range, int byte) {
   if (phase_ >= Phase::kExponentStart) return ConsumeExponentByte(byte);
-  if (byte >= '0' && byte <= '9')
-    return ConsumeDigit(range, byte, prompt_numbers);
+  if (byte >= '0' && byte <= '9') return ConsumeDigit(range, byte);
   if (byte == '-' && phase_ == Phase::kStart) {
     // Otherwise a model that starts a negative number is forced to write -0.
     if (range.has_minimum() && !IsLess(range.minimum(), {})) return false;
@@ -177,13 +173,11 @@ bool DecimalState::ConsumeByte(const wire::DecimalRange& range, int byte,
   }
   if (range.is_canonical()) return false;
   if (byte == '.' && phase_ == Phase::kInteger) {
-    const bool allows_point =
-        !HasOnlyIntegers(range) || NeedsExponent(range, is_negative_);
-    if (!allows_point && prompt_numbers.empty()) return false;
+    if (HasOnlyIntegers(range) && !NeedsExponent(range, is_negative_))
+      return false;
     is_first_digit_valid_ = integer_digit_count_ == 1 && IsComplete(range);
     phase_ = Phase::kPoint;
-    return (allows_point && CanComplete(range)) ||
-           StartsPromptNumber(range, prompt_numbers);
+    return CanComplete(range);
   }
   if ((byte != 'e' && byte != 'E') ||
       (phase_ != Phase::kInteger && phase_ != Phase::kFraction)) {
@@ -202,13 +196,10 @@ bool DecimalState::IsComplete(const wire::DecimalRange& range) const {
   return first <= 0 && last >= 0;
 }
 
-bool DecimalState::ConsumeDigit(const wire::DecimalRange& range, int byte,
-                                std::span<const PromptNumber> prompt_numbers) {
+bool DecimalState::ConsumeDigit(const wire::DecimalRange& range, int byte) {
   if (phase_ == Phase::kInteger && digits_.empty()) return false;
   DecimalState next = AppendDigit(byte);
-  if (!next.CanComplete(range) &&
-      !next.StartsPromptNumber(range, prompt_numbers))
-    return false;
+  if (!next.CanComplete(range)) return false;
   const int count = integer_digit_count_ + fraction_digit_count_;
   const bool is_within_bounds =
       count < range.max_digit_count() &&
@@ -260,35 +251,6 @@ bool DecimalState::CanComplete(const wire::DecimalRange& range) const {
   return CanReachRange(range, !range.is_canonical() &&
                                   NeedsExponent(range, is_negative_) &&
                                   (is_scientific || !IsDiscrete(range)));
-}
-
-bool DecimalState::StartsPromptNumber(
-    const wire::DecimalRange& range,
-    std::span<const PromptNumber> prompt_numbers) const {
-  if (prompt_numbers.empty() || range.is_canonical()) return false;
-  std::string prefix = digits_;
-  prefix.insert(
-      0, integer_digit_count_ + fraction_digit_count_ - digits_.size(), '0');
-  if (phase_ >= Phase::kPoint) prefix.insert(integer_digit_count_, 1, '.');
-  auto number = std::ranges::lower_bound(prompt_numbers, prefix, {},
-                                         &PromptNumber::significand);
-  for (int count = 0;
-       count < kMaxPromptCandidateCount && number != prompt_numbers.end() &&
-       number->significand.starts_with(prefix);
-       ++count, ++number) {
-    DecimalState state = *this;
-    for (const char byte :
-         std::string_view(number->significand).substr(prefix.size())) {
-      if (byte == '.') {
-        state.phase_ = Phase::kPoint;
-      } else {
-        state = state.AppendDigit(byte);
-      }
-    }
-    const auto [first, last] = state.ComputeExponents(range);
-    if (number->exponent >= first && number->exponent <= last) return true;
-  }
-  return false;
 }
 
 bool DecimalState::CanReachRange(const wire::DecimalRange& range,

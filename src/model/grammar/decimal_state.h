@@ -2,11 +2,9 @@
 #define MOESERVE_MODEL_GRAMMAR_DECIMAL_STATE_H_
 
 #include <cstdint>
-#include <span>
 #include <string>
 
 #include "model/grammar/grammar.pb.h"
-#include "model/grammar/prompt_numbers.h"
 
 namespace moeserve {
 
@@ -27,12 +25,10 @@ bool IsLess(const wire::DecimalValue& left, const wire::DecimalValue& right);
 // like a valid one without an exponent, and an integer has no point. A range of
 // only very small or very large values is exempt, but a discrete value in it
 // must be in scientific notation with a first digit that is not valid by
-// itself. A number may also start like a valid one of `prompt_numbers`, since
-// a model that copies one does write its exponent.
+// itself.
 class DecimalState {
  public:
-  bool ConsumeByte(const wire::DecimalRange& range, int byte,
-                   std::span<const PromptNumber> prompt_numbers = {});
+  bool ConsumeByte(const wire::DecimalRange& range, int byte);
   bool IsComplete(const wire::DecimalRange& range) const;
   // Returns true after the first digit and before an exponent.
   bool is_in_significand() const {
@@ -57,14 +53,11 @@ class DecimalState {
     int last = 0;
   };
 
-  bool ConsumeDigit(const wire::DecimalRange& range, int byte,
-                    std::span<const PromptNumber> prompt_numbers);
+  bool ConsumeDigit(const wire::DecimalRange& range, int byte);
   bool ConsumeExponentByte(int byte);
   DecimalState AppendDigit(int byte) const;
-  // These three apply before the exponent.
+  // These two apply before the exponent.
   bool CanComplete(const wire::DecimalRange& range) const;
-  bool StartsPromptNumber(const wire::DecimalRange& range,
-                          std::span<const PromptNumber> prompt_numbers) const;
   bool CanReachRange(const wire::DecimalRange& range,
                      bool allows_exponent) const;
   // Returns the exponents with which the digits so far are a value of `range`.

@@ -19,14 +19,10 @@ wire::DecimalRange CompileRange(std::string_view schema,
       ->range();
 }
 
-bool MatchesNumber(const wire::DecimalRange& range, std::string_view text,
-                   std::span<const PromptNumber> prompt_numbers = {}) {
+bool MatchesNumber(const wire::DecimalRange& range, std::string_view text) {
   DecimalState state;
-  return std::ranges::all_of(text,
-                             [&](char byte) {
-                               return state.ConsumeByte(range, byte,
-                                                        prompt_numbers);
-                             }) &&
+  return std::ranges::all_of(
+             text, [&](char byte) { return state.ConsumeByte(range, byte); }) &&
          state.IsComplete(range);
 }
 
@@ -148,55 +144,6 @@ TEST(DecimalStateTest, AllowsScientificNotationInAnExtremeRange) {
                             "2.5e-10"));
   EXPECT_TRUE(MatchesNumber(
       CompileRange(R"({"type": "integer", "minimum": 1e20})"), "6.02e23"));
-}
-
-TEST(DecimalStateTest, AllowsTheSignificandOfAValidNumberOfThePrompt) {
-  const auto numbers = FindPromptNumbers("2e-5, 4.75E-12, 30e-2, 7e3, 8.1e9");
-  const auto fraction = CompileRange(R"({"minimum": -1, "maximum": 1})");
-  const auto integer = CompileRange(R"({"type": "integer"})");
-
-  for (const char* text : {"2e-5", "2E-05", "-2e-5", "4.75e-12", "30e-2"}) {
-    EXPECT_TRUE(MatchesNumber(fraction, text, numbers)) << text;
-    EXPECT_FALSE(MatchesNumber(fraction, text)) << text;
-  }
-  for (const char* text : {"2", "2e5", "25e-2", "4.75", "7e-3", "8.1e-9"})
-    EXPECT_FALSE(MatchesNumber(fraction, text, numbers)) << text;
-  EXPECT_TRUE(MatchesNumber(integer, "8.1e+9", numbers));
-  for (const char* text : {"8.1", "8.1e0", "8.2e9", "4.75e12", "7.0"})
-    EXPECT_FALSE(MatchesNumber(integer, text, numbers)) << text;
-}
-
-TEST(DecimalStateTest, NumberOfThePromptLeadsToNoDeadEndOrInvalidValue) {
-  const auto numbers =
-      FindPromptNumbers("2e-1 2.5e1 0.05e3 0.0e0 120e-1 1.25e2 5.0e-1 2.1e0");
-  const std::pair<const char*, std::function<bool(double)>> cases[] = {
-      {R"({"minimum": 0, "maximum": 1})",
-       [](double value) { return value >= 0 && value <= 1; }},
-      {R"({"minimum": -50, "maximum": -12})",
-       [](double value) { return value >= -50 && value <= -12; }},
-      {R"({"type": "integer", "minimum": 5, "maximum": 125})",
-       [](double value) {
-         return value >= 5 && value <= 125 && value == std::floor(value);
-       }}};
-  for (const auto& test_case : cases) {
-    const wire::DecimalRange range = CompileRange(test_case.first);
-    const std::function<void(const DecimalState&, const std::string&)> visit =
-        [&](const DecimalState& state, const std::string& text) {
-          bool can_continue = state.IsComplete(range);
-          EXPECT_TRUE(!can_continue ||
-                      test_case.second(std::strtod(text.c_str(), nullptr)))
-              << text;
-          for (const char byte : std::string_view("0123456789.e-")) {
-            DecimalState next = state;
-            if (!next.ConsumeByte(range, byte, numbers)) continue;
-            can_continue = true;
-            if (text.size() < 6 && (byte < '3' || byte == '5' || byte == 'e'))
-              visit(next, text + byte);
-          }
-          EXPECT_TRUE(can_continue) << test_case.first << text;
-        };
-    visit({}, "");
-  }
 }
 
 TEST(DecimalStateTest, SeededNumberEndsWhateverDigitIsPreferred) {

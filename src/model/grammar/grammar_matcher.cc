@@ -66,19 +66,8 @@ void GrammarMatcher::BranchSet::AddBranch(Branch branch, int automaton) {
 }
 
 GrammarMatcher::GrammarMatcher(std::shared_ptr<const Grammar> grammar,
-                               const TokenIndex& index,
-                               std::span<const TokenId> prompt)
-    : GrammarMatcher(grammar, index, grammar->message().root()) {
-  if (grammar->message().version() == 0 || grammar->message().is_minimal())
-    return;
-  std::string text;
-  for (const TokenId token : prompt) {
-    const std::string_view bytes =
-        token < index.vocabulary_size() ? index.GetBytes(token) : "";
-    text += bytes.empty() ? "\n" : bytes;  // A control token ends a word.
-  }
-  prompt_numbers_ = FindPromptNumbers(text);
-}
+                               const TokenIndex& index)
+    : GrammarMatcher(grammar, index, grammar->message().root()) {}
 
 GrammarMatcher::GrammarMatcher(std::shared_ptr<const Grammar> grammar,
                                const TokenIndex& index, int root)
@@ -321,8 +310,7 @@ void GrammarMatcher::ConsumeSymbol(const BranchSet& from, Symbol symbol,
       if (result == StringState::Result::kClosed) leave_node();
       if (result == StringState::Result::kContinued) to.AddBranch(branch);
     } else if (auto* decimal = std::get_if<DecimalState>(&branch.state)) {
-      if (!decimal->ConsumeByte(node.range(), symbol, prompt_numbers_))
-        continue;
+      if (!decimal->ConsumeByte(node.range(), symbol)) continue;
       if (decimal->IsComplete(node.range())) leave_node();
       to.AddBranch(branch);
     } else if (auto* string = std::get_if<StringState>(&branch.state)) {

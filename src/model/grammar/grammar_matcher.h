@@ -23,13 +23,13 @@
 namespace moeserve {
 
 // Follows one output through a grammar, and lists the tokens that may come
-// next. Its state is a function of the prompt and the output, so a new matcher
-// takes over at any position. Not thread-safe.
+// next. Its state is a function of the output, so a new matcher takes over at
+// any position. Not thread-safe.
 class GrammarMatcher {
  public:
-  // `index` must outlive the matcher. See DecimalState for the use of `prompt`.
+  // `index` must outlive the matcher.
   GrammarMatcher(std::shared_ptr<const Grammar> grammar,
-                 const TokenIndex& index, std::span<const TokenId> prompt = {});
+                 const TokenIndex& index);
 
   // Returns the TokenMask of the tokens that may follow `output`, which has at
   // least one, or an empty span if all may. `output` must extend that of the
@@ -116,7 +116,6 @@ class GrammarMatcher {
 
   const std::shared_ptr<const Grammar> grammar_;
   const TokenIndex& index_;
-  std::vector<PromptNumber> prompt_numbers_;
   TextMarkerFinder marker_finder_;
   bool is_in_free_text_;
   bool is_undecided_;  // Between content and calls.

@@ -220,19 +220,6 @@ TEST(GrammarMatcherTest, SecondDrawDoesNotPostponeTheDecision) {
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '.'), "123456789}");
 }
 
-TEST(GrammarMatcherTest, PromptChangesNoMaskOfASeededModel) {
-  const TokenIndex index(MakeTestVocabulary(0));
-  const std::vector<TokenId> prompt = {'a', kTestMarkerToken, '2', 'e', '-',
-                                       '5'};
-  for (const OutputBounds& bounds : {OutputBounds(), kSeededOutputBounds}) {
-    ASSERT_OK_AND_ASSIGN(const auto grammar,
-                         CompileTestSchema(R"({"maximum": 1})", bounds));
-    GrammarMatcher matcher(grammar, index, prompt);
-
-    EXPECT_EQ(IsTokenAllowed(matcher.ComputeMask({}), '2'), !bounds.is_minimal);
-  }
-}
-
 TEST(GrammarMatcherTest, SearchesALongUsedKeyWithoutRecursion) {
   const TokenIndex index(MakeTestVocabulary(0));
   ASSERT_OK_AND_ASSIGN(

@@ -99,8 +99,7 @@ absl::StatusOr<LineResult> VerifyLine(const ReferenceModel& model,
   ASSIGN_OR_RETURN(
       GenerationRequest request,
       ParseVerifiedRequest(model, tokenizer, json::serialize(body)));
-  request.sampling.filter =
-      tokenizer.MakeFilter(request.grammar, request.prompt);
+  request.sampling.filter = tokenizer.MakeFilter(request.grammar);
   ASSIGN_OR_RETURN(
       std::optional<Mismatch> mismatch,
       VerifyTokens(model, request.prompt, request.sampling, tokens, logprobs));

@@ -75,7 +75,7 @@ absl::StatusOr<ReferenceOutput> GenerateChoice(const ReferenceModel& model,
   SamplingOptions sampling = request.sampling;
   if (tokenizer != nullptr) {
     text_decoder.emplace(*tokenizer, request);
-    sampling.filter = tokenizer->MakeFilter(request.grammar, request.prompt);
+    sampling.filter = tokenizer->MakeFilter(request.grammar);
   }
 
   ReferenceOutput output;

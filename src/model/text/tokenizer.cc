@@ -185,12 +185,12 @@ std::vector<TokenId> Tokenizer::Encode(std::string_view text,
   return tokens;
 }
 
-TokenFilter Tokenizer::MakeFilter(std::shared_ptr<const Grammar> grammar,
-                                  std::span<const TokenId> prompt) const {
+TokenFilter Tokenizer::MakeFilter(
+    std::shared_ptr<const Grammar> grammar) const {
   if (!grammar) return nullptr;
-  return std::bind_front(&GrammarMatcher::ComputeAllowedTokens,
-                         std::make_shared<GrammarMatcher>(
-                             std::move(grammar), GetTokenIndex(), prompt));
+  return std::bind_front(
+      &GrammarMatcher::ComputeAllowedTokens,
+      std::make_shared<GrammarMatcher>(std::move(grammar), GetTokenIndex()));
 }
 
 const TokenIndex& Tokenizer::GetTokenIndex() const {

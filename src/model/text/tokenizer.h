@@ -109,8 +109,7 @@ class Tokenizer {
   }
 
   // Returns null if `grammar` is. The tokenizer must outlive the filter.
-  TokenFilter MakeFilter(std::shared_ptr<const Grammar> grammar,
-                         std::span<const TokenId> prompt) const;
+  TokenFilter MakeFilter(std::shared_ptr<const Grammar> grammar) const;
   // The first call builds it.
   const TokenIndex& GetTokenIndex() const;
 
