@@ -318,6 +318,8 @@ void Gateway::UpdateLagTimer() {
         detector.RecordLag(
             now - std::exchange(time, now) - StarvationDetector::kProbeInterval,
             now);
+        // A draining peer leaves the shared port within one gauge interval.
+        if (shedding_start_time_) UpdateShedding();
         if (detector.is_starved() == context_->is_starved) return;
         context_->is_starved = detector.is_starved();
         spdlog::info(
@@ -413,6 +415,7 @@ void Gateway::StartDrain() {
   agent_->StartDrain(options_.drain_timeout, [] {});
   drain_timer_.emplace(runtime_.event_loop(), kDrainPollInterval,
                        [this, now] { ContinueDrain(now); });
+  UpdateShedding();
 }
 
 void Gateway::ExpireDrainTimeout() {

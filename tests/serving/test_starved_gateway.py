@@ -1,11 +1,14 @@
 """A gateway that lacks CPU time leaves new connections to another, but never to none."""
 
 import contextlib
+import os
+import signal
 import socket
 import threading
 import time
 
 import psutil
+import pytest
 
 from harness.load import LONG_BODY, freeze_processes, kill_processes, wait_for_health
 from harness.program import wait_until
@@ -35,11 +38,14 @@ def starve_process(pid):
 
 
 def is_listening(pid, port):
-    return any(connection.status == psutil.CONN_LISTEN and connection.laddr.port == port
-               for connection in psutil.Process(pid).connections())
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return any(connection.status == psutil.CONN_LISTEN and connection.laddr.port == port
+                   for connection in psutil.Process(pid).connections())
+    return False
 
 
-def test_starved_gateway_leaves_shared_port_while_another_has_capacity(start_cluster):
+@pytest.mark.parametrize("other_end", ["kill", "drain"])
+def test_starved_gateway_leaves_shared_port_while_another_has_capacity(start_cluster, other_end):
     with contextlib.ExitStack() as stack:
         reservation = stack.enter_context(socket.socket())
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
@@ -62,7 +68,12 @@ def test_starved_gateway_leaves_shared_port_while_another_has_capacity(start_clu
             assert response.headers["Connection"] == "close"
             assert is_listening(other_pid, port)
 
-            kill_processes([other_pid])
+            if other_end == "kill":
+                kill_processes([other_pid])
+            else:
+                os.kill(other_pid, signal.SIGTERM)
+                wait_until(lambda: not is_listening(other_pid, port), "the drain to close the port")
+                assert is_listening(starved_pid, port)
 
             wait_for_health(client)
             assert is_listening(starved_pid, port)
