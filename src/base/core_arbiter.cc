@@ -228,6 +228,7 @@ bool CoreArbiter::IsPreempted(const Worker& worker) const {
 }
 
 bool CoreArbiter::ShouldPreemptTask(int worker_index) const {
+  if (should_poll_) return false;
   const Worker& worker = workers_[worker_index];
   return ready_times_.urgent.load() == TimePoint::min() ||
          FindOtherUrgentMember(worker) || IsPreempted(worker);

@@ -51,6 +51,8 @@ class CoreArbiter {
 
   // Returns whether a pool on the worker's core has an urgent task that no
   // thread has claimed, or an event loop has taken the core from the worker.
+  // Always false in a pool that polls: on one machine, preemption costs 3 to 6%
+  // of the throughput. See journal/design/preemption.md.
   bool ShouldPreemptTask(int worker_index) const;
 
   // Call it in a background task. If another pool has an unclaimed urgent task,

@@ -57,7 +57,9 @@ TEST_F(CoreArbiterTest, BackgroundTaskPassesCoreToUrgentTaskOfOtherPool) {
   auto& ready_times = other->GetMember(other->member_index()).ready_times;
   std::vector<bool> is_passed;
   std::promise<void> finished;
-  TaskPool pool(one_core_, "test");
+  ThreadOptions options = one_core_;
+  options.should_poll = false;
+  TaskPool pool(options, "test");
   const auto run_task = [&](int /*task_index*/) {
     for (const Priority priority : {Priority::kBackground, Priority::kUrgent}) {
       ready_times[priority] = TimePoint::min();
@@ -72,6 +74,18 @@ TEST_F(CoreArbiterTest, BackgroundTaskPassesCoreToUrgentTaskOfOtherPool) {
   finished.get_future().wait();
 
   EXPECT_THAT(is_passed, ::testing::ElementsAre(false, true));
+}
+
+TEST_F(CoreArbiterTest, PollingPoolPreemptsNoTask) {
+  for (const bool should_poll : {false, true}) {
+    ThreadOptions options = one_core_;
+    options.should_poll = should_poll;
+    CoreArbiter arbiter(options);
+
+    arbiter.SetReadyTime(Priority::kUrgent, TimePoint::min());
+
+    EXPECT_NE(arbiter.ShouldPreemptTask(0), should_poll);
+  }
 }
 
 TEST_F(CoreArbiterTest, OffersCoreToPreemptedTaskBeforeOwnBackgroundTask) {

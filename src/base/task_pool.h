@@ -59,7 +59,8 @@ class TaskPool final : public Executor {
   // worker's background task, it runs this pool's urgent tasks on the calling
   // thread, and lends the core to those of other pools. So the thread_local
   // state that the caller is using must not be that of an urgent task. It costs
-  // a few loads otherwise. See journal/design/preemption.md.
+  // a few loads otherwise, and does nothing in a pool that polls. See
+  // journal/design/preemption.md.
   static void YieldToUrgentTasks();
 
   // Returns whether the calling thread is in a background task, and not in an
