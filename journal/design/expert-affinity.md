@@ -79,6 +79,7 @@ core between calls. Medians of 11 alternations, in µs per row; single ones diff
 
 Only strict ownership pays. A call would then wait for the slowest of eight cores, and on the VMs one takes 0.1 to 1 ms to wake, against the 0.04 ms that ownership saves.
 Prefill could afford that wait, for an estimated 3% of the CPU time. Non-temporal prefetches of the other reads gained 5 to 7%, within the noise.
+A weaker form was built later; see [expert-task-sizes.md](expert-task-sizes.md).
 
 One layer per host also rules out [delta coding](call-cost.md#delta-coding-not-built), which needs consecutive layers on one host. Of the other bytes of a row and its reply, a host
 could derive only the 20 of the experts and gates, or 4%, and the router's product costs about as much as sending them.

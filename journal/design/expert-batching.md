@@ -64,3 +64,4 @@ from the smallest. Parts of 48 rows instead of 96 gained less (×1.07 against
 Tasks are equal, at most 160 µs, and a multiple of the thread count. Fewer and
 longer tasks would save another 5% of the CPU time at 290 rows on 27 threads, but
 would lengthen the call. For `large` the limit is two reads of an expert, 820 µs.
+Decode tasks are no longer equal; see [expert-task-sizes.md](expert-task-sizes.md).
