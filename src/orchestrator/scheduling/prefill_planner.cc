@@ -106,7 +106,8 @@ void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
       !sequence->request.is_accepted() &&
       (group == committed_groups_.end() || group->second.expired());
   if (!can_expire) committed_position_count_ += sequence->tokens.size();
-  if (sequence->request.is_cluster_overloaded)
+  // On one machine, this orchestrator sees all refusals itself.
+  if (sequence->request.is_cluster_overloaded && !cost_model_.HasLocalExperts())
     overload_detector_.RecordOverload(kReportedOverloadAdmissionCount);
   const bool has_wait_limit =
       IsOverloaded() && !sequence->request.is_tenant_flooding;

@@ -106,7 +106,10 @@ TEST_F(PrefillPlannerTest, OverloadLimitsOnlyTheWaitOfLaterPrompts) {
   EXPECT_EQ(CountExpired(), 1);
 }
 
-TEST_F(PrefillPlannerTest, GatewayStartsAnOverloadThatAdmissionsEnd) {
+TEST_F(PrefillPlannerTest, GatewayStartsARemoteOverloadThatAdmissionsEnd) {
+  AddPrompt({.is_cluster_overloaded = true}, 100);
+  EXPECT_FALSE(prefill_planner_.IsOverloaded());
+  RecordRemotePasses(20, kTrainingLoad, /*round_trip_seconds=*/0.001);
   AddPrompt({.is_cluster_overloaded = true}, 100);
   prefill_planner_.RecordAdmission();
   EXPECT_TRUE(prefill_planner_.IsOverloaded());
