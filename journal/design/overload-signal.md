@@ -33,6 +33,22 @@ The margin raised the slack of the latest tenth of first tokens from 0.26 to 0.3
 On 20 noisy VMs (11% of steal time, calls of 4.2 ms), a step from 120 to 300 requests/s had 215 late first tokens before, and 12 with the signal and the margin. That is one run each, and the VMs had become worse for the second,
 which refused 7,516 requests against 6,127.
 
+## One machine
+
+Its orchestrator sees all refusals, so it ignores the signal. But two of its tests had so little margin that unrelated changes of timing failed them.
+
+Tenants of weights 3 and 1 got a ratio near 2.45. An overload limits waits, which kept the lighter tenant's backlog near the 8,192 tokens that mark a flood. Below them it counted as a small tenant,
+for whose prompts the heavier one was slowed. In an overload, the threshold is now 4,096. That also allows larger prefill cohorts, which used to spoil the ratio. Eight simulated cores, seeds 1 to 3:
+
+| | Ratio of work | Goodput at twice the capacity |
+|---|---|---|
+| The start of this work | 2.45, 2.58, 2.41 | 550, 552, 566 |
+| Just before the change | 2.69, 2.31, 2.39 | 526, 582, 553 |
+| The lower threshold | 2.79, 3.15, 3.00 | The same |
+| Also an overload's window of 1.3 times the usual, not 1.1 | 2.73, 2.96, 2.88 | 555, 585, 567 |
+
+Small tenants were 100% good in all of these runs.
+
 ## What failed
 
 **A signal from a tenth of refusals.** The admission of an overload has less capacity than that of a burst, so it prolonged mild overloads. With a worker in ten cut off near the capacity, goodput was 81 to 83% of that without the fault,

@@ -43,6 +43,8 @@ constexpr double kPromptOverStreamTime = 2;
 // Two full contexts. A tenant with more prompt tokens waiting is overloading
 // the queue, so no stream is slowed for them.
 constexpr int kMaxSmallBacklogTokenCount = 8192;
+// One full context. An overload limits waits, and so the backlog of a flood.
+constexpr int kMaxSmallOverloadBacklogTokenCount = 4096;
 // The range of pass times in which one pass fits kMaxTokenGap and two may not.
 constexpr Duration kMinSlowPassTime = kMaxTokenGap * 4 / 10;
 constexpr Duration kMaxSlowPassTime = kMaxTokenGap * 9 / 10;
@@ -311,7 +313,9 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
   const auto large_accounts =
       fair_queue_.ListAccounts([&](const TenantAccount& account) {
         const bool is_flooding =
-            account.prompt_load.row_count > kMaxSmallBacklogTokenCount;
+            account.prompt_load.row_count >
+            (is_overloaded_ ? kMaxSmallOverloadBacklogTokenCount
+                            : kMaxSmallBacklogTokenCount);
         has_prompt_flood |= is_flooding;
         if (IsAboveMinShare(account, account.decode_load, load_)) {
           level = std::max(level,

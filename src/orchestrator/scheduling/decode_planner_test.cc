@@ -149,6 +149,11 @@ TEST_F(DecodePlannerTest, SlowsStreamsForFewPromptsButNotForAFlood) {
   decode_planner_.TakeCohort(now_);
   EXPECT_TRUE(decode_planner_.IsSlowed(*large_account));
 
+  decode_planner_.set_is_overloaded(true);
+  decode_planner_.TakeCohort(now_);
+  EXPECT_FALSE(decode_planner_.IsSlowed(*large_account));
+
+  decode_planner_.set_is_overloaded(false);
   other_account->prompt_load = RowLoad::FromRange(0, 1000) * 30;
   decode_planner_.TakeCohort(now_);
   EXPECT_FALSE(decode_planner_.IsSlowed(*large_account));

@@ -13,8 +13,8 @@ namespace {
 constexpr double kPrefillWindowSeconds = 0.22;
 // On one machine, an overload has larger cohorts. It admits fresh prompts,
 // which can afford the longer pass, and caches fewer, so it needs the
-// throughput. From 1.2 on, shares no longer follow the tenants' weights.
-constexpr double kOverloadWindowFactor = 1.1;
+// throughput.
+constexpr double kOverloadWindowFactor = 1.3;
 // In a burst between machines, a prompt whose slack is below this fraction of
 // the first-token limit is urgent: it may fill this many windows, unpaced.
 constexpr double kUrgentSlackFraction = 0.25;
