@@ -212,9 +212,8 @@ absl::StatusOr<std::unique_ptr<Decoder>> Decoder::Load(
   return std::make_unique<KernelDecoder>(std::move(weights));
 }
 
-size_t Decoder::GetKvPageByteSize() const {
-  return config().layer_count *
-         GetAttentionShape(config()).GetKvLayerByteSize();
+KvPageShape Decoder::GetKvPageShape() const {
+  return GetAttentionShape(config()).GetKvPageShape(config().layer_count);
 }
 
 size_t Decoder::GetQueryByteSize() const {

@@ -14,7 +14,7 @@
 
 namespace moeserve {
 
-// Changes with the layout of a KV page, which orchestrators exchange.
+// Changes with the layout of a KV page in messages between orchestrators.
 inline constexpr int kKvLayoutVersion = 1;
 
 // One token on its way through the layers.
@@ -37,16 +37,17 @@ class Decoder {
   virtual ~Decoder() = default;
 
   virtual const ModelConfig& config() const = 0;
-  size_t GetKvPageByteSize() const;  // A multiple of 64.
-  size_t GetQueryByteSize() const;   // A multiple of 64.
+  KvPageShape GetKvPageShape() const;
+  size_t GetQueryByteSize() const;  // A multiple of 64.
 
   // Copies the first `position_count` positions of a KV page, and touches no
   // byte of another position.
   virtual void CopyKvPositions(int position_count, const std::byte* source,
-                               std::byte* destination) const {
+                               std::byte* destination,
+                               KvCopyDirection direction) const {
     CopyKvPagePositions(
         {config().head_count, config().kv_head_count, config().head_size},
-        config().layer_count, position_count, source, destination);
+        config().layer_count, position_count, source, destination, direction);
   }
 
   // See kernels/kv_page_copy.h.

@@ -31,7 +31,8 @@ struct LayerOutput {
 // Runs layer 0 on rows that alternate between the sequences, `batch_size` rows
 // per call. The KV pages and queries initially hold `fill_byte`.
 LayerOutput RunLayer(const Decoder& decoder, int batch_size, int fill_byte) {
-  const size_t pages_size = kSequenceCount * decoder.GetKvPageByteSize();
+  const size_t pages_size =
+      decoder.GetKvPageShape().GetArrayByteSize(kSequenceCount);
   const MappedMemory memory = *MappedMemory::Reserve(
       pages_size + kRowCount * decoder.GetQueryByteSize(),
       MappedMemory::PageSize::kSmall);
@@ -41,7 +42,8 @@ LayerOutput RunLayer(const Decoder& decoder, int batch_size, int fill_byte) {
   std::vector<TokenRow> rows;
   for (int i = 0; i < kRowCount; ++i) {
     const int sequence = i % kSequenceCount;
-    pages[sequence] = memory.data() + sequence * decoder.GetKvPageByteSize();
+    pages[sequence] =
+        memory.data() + decoder.GetKvPageShape().GetPageOffset(sequence);
     rows.push_back({output.residuals[i].data(),
                     memory.data() + pages_size + i * decoder.GetQueryByteSize(),
                     &pages[sequence], i / kSequenceCount});

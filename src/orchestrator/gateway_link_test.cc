@@ -29,7 +29,7 @@ class GatewayLinkTest : public testing::Test {
   const ReferenceModel model_ = *ReferenceModel::Load(GetTinyModelDirectory());
   const Tokenizer tokenizer_ = *Tokenizer::Load(GetTinyModelDirectory());
   KvCache kv_cache_{
-      *KvPagePool::Create(model_.decoder->GetKvPageByteSize(), 16 << 20), 0};
+      *KvPagePool::Create(model_.decoder->GetKvPageShape(), 16 << 20), 0};
   LocalExpertClient experts_{model_};
   TaskPool task_pool_{1, "test"};
   Scheduler scheduler_{event_loop_, *model_.decoder, kv_cache_,

@@ -346,9 +346,8 @@ absl::Status RunOrchestrator(const OrchestratorOptions& options) {
   tokenizer.GetTokenIndex();  // Otherwise a request would wait for it.
   const ModelConfig& config = decoder->config();
 
-  ASSIGN_OR_RETURN(auto page_pool,
-                   KvPagePool::Create(decoder->GetKvPageByteSize(),
-                                      options.kv_memory_bytes));
+  ASSIGN_OR_RETURN(auto page_pool, KvPagePool::Create(decoder->GetKvPageShape(),
+                                                      options.kv_memory_bytes));
   const int context_page_count =
       DivideRoundingUp(config.context_length, kKvPagePositionCount);
   if (page_pool->page_capacity() <= context_page_count) {

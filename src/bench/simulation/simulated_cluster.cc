@@ -182,7 +182,7 @@ void SimulatedCluster::StartOrchestrator(Machine& machine,
   options.scheduler.threads.count = process.executor().worker_count();
   auto orchestrator = std::make_unique<Orchestrator>(
       process.runtime(), options, decoder_, GetGeneratedTokenizer(),
-      KvPagePool::Create(decoder_.GetKvPageByteSize(), options.kv_memory_bytes)
+      KvPagePool::Create(decoder_.GetKvPageShape(), options.kv_memory_bytes)
           .value(),
       process.executor());
   orchestrator->Start().IgnoreError();  // A simulated Listen() cannot fail.

@@ -37,7 +37,8 @@ class SimulatedDecoder final : public Decoder {
   const ModelConfig& config() const override { return config_; }
   // Its pages have no contents. The network charges for their bytes.
   void CopyKvPositions(int /*position_count*/, const std::byte* /*source*/,
-                       std::byte* /*destination*/) const override {}
+                       std::byte* /*destination*/,
+                       KvCopyDirection /*direction*/) const override {}
   void EmbedToken(TokenId token, float* residual) const override;
   void ProjectQkv(int layer, std::span<const TokenRow> rows) const override;
   void Attend(int layer, std::span<const TokenRow> rows) const override;

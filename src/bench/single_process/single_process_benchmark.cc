@@ -76,9 +76,8 @@ absl::Status RunBenchmark(const Options& options) {
   boost::asio::io_context event_loop(1);
   ASSIGN_OR_RETURN(const auto decoder, Decoder::Load(options.model_directory));
   const size_t kv_memory_bytes = GetPhysicalMemoryBytes() / 2;
-  ASSIGN_OR_RETURN(
-      auto page_pool,
-      KvPagePool::Create(decoder->GetKvPageByteSize(), kv_memory_bytes));
+  ASSIGN_OR_RETURN(auto page_pool, KvPagePool::Create(decoder->GetKvPageShape(),
+                                                      kv_memory_bytes));
   KvCache kv_cache(std::move(page_pool), kv_memory_bytes / 2);
   ASSIGN_OR_RETURN(const auto experts,
                    InProcessExperts::Load(event_loop, options.model_directory,

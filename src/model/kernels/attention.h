@@ -5,6 +5,7 @@
 #include <span>
 
 #include "model/kernels/arithmetic.h"
+#include "model/kernels/kv_page_shape.h"
 #include "model/kernels/quantized_vector.h"
 #include "model/kernels/rope_table.h"
 
@@ -16,9 +17,10 @@ inline constexpr int kKvPagePositionCount = 64;
 // `head_size` is 32, 64 or 128, `head_count` is a multiple of `kv_head_count`,
 // and head_count * head_size is a multiple of kDimensionMultiple.
 struct AttentionShape {
-  // Returns the bytes of one layer in a KV page, a multiple of 64.
-  constexpr size_t GetKvLayerByteSize() const {
-    return kv_head_count * kKvPagePositionCount * 2 * (head_size + 2);
+  // Its block size is a multiple of 64.
+  constexpr KvPageShape GetKvPageShape(size_t layer_count) const {
+    return {layer_count * kv_head_count,
+            size_t{kKvPagePositionCount} * 2 * (head_size + 2)};
   }
   // Returns a multiple of 64.
   constexpr size_t GetQueryByteSize() const {

@@ -25,13 +25,14 @@ constexpr float kTheta = 10000;
 class Sequence {
  public:
   explicit Sequence(AttentionShape shape) {
-    const size_t page_size = (kLayer + 1) * shape.GetKvLayerByteSize();
-    memory_ = AllocateMemory(kPageCount * page_size +
-                             kPositionCount * shape.GetQueryByteSize());
+    const KvPageShape page_shape = shape.GetKvPageShape(kLayer + 1);
+    const size_t pages_size = page_shape.GetArrayByteSize(kPageCount);
+    memory_ =
+        AllocateMemory(pages_size + kPositionCount * shape.GetQueryByteSize());
     std::memset(memory_.data(), 0xff, memory_.size());
     for (int page = kPageCount - 1; page >= 0; --page)
-      pages_.push_back(memory_.data() + page * page_size);
-    std::byte* queries = memory_.data() + kPageCount * page_size;
+      pages_.push_back(memory_.data() + page_shape.GetPageOffset(page));
+    std::byte* queries = memory_.data() + pages_size;
     for (int position = 0; position < kPositionCount; ++position) {
       rows_.push_back({queries + position * shape.GetQueryByteSize(),
                        pages_.data(), position});

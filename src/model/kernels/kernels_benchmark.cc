@@ -10,6 +10,7 @@
 
 #include "benchmark/benchmark.h"
 #include "model/kernels/instruction_set.h"
+#include "model/kernels/kv_page_copy.h"
 #include "model/kernels/quantize.h"
 #include "model/kernels/random_inputs_testing.h"
 #include "model/kernels/roofline.h"
@@ -137,16 +138,16 @@ void BenchmarkMatrix(benchmark::State& state) {
   ReportRate(state, "MAC", weight_count * state.range(2));
 }
 
-// Sequences whose KV pages are scattered over a working set.
+// Sequences whose groups of KV pages are scattered over a working set.
 class KvCache {
  public:
   KvCache(AttentionShape shape, int row_count, int page_count,
           int64_t megabytes)
       : shape_(shape),
         page_count_(page_count),
-        memory_(AllocateMemory(kLayerCount * page_count *
-                                   shape.GetKvLayerByteSize() +
-                               (megabytes << 20))),
+        memory_(AllocateMemory(
+            shape.GetKvPageShape(kLayerCount).GetArrayByteSize(page_count) +
+            (megabytes << 20))),
         queries_(AllocateMemory(std::max(row_count, kKvPagePositionCount) *
                                 shape.GetQueryByteSize())),
         rope_table_(shape.head_size, kContextLength, 10000),
@@ -162,8 +163,14 @@ class KvCache {
                   static_cast<int>(i % kKvPagePositionCount)};
     }
     Store(0);
-    Replicate(memory_, shape.GetKvLayerByteSize());
-    pages_ = Replicate(memory_, kLayerCount * shape.GetKvLayerByteSize());
+    const KvPageShape page_shape = shape.GetKvPageShape(kLayerCount);
+    Replicate(memory_, page_shape.block_size);
+    pages_.clear();
+    for (std::byte* group :
+         Replicate(memory_, page_shape.GetArrayByteSize(1))) {
+      for (int slot = 0; slot < kKvGroupPageCount; ++slot)
+        pages_.push_back(group + page_shape.GetPageOffset(slot));
+    }
     rows_.resize(row_count);
   }
 
@@ -220,9 +227,9 @@ void BenchmarkAttention(benchmark::State& state, AttentionShape shape) {
   ReportRate(state, "MAC",
              2.0 * shape.head_count * shape.head_size * row_count *
                  (position_count - (run_size - 1) / 2.0));
-  ReportRate(state, "bytes",
-             1.0 * state.range(0) * position_count *
-                 shape.GetKvLayerByteSize() / kKvPagePositionCount);
+  ReportRate(
+      state, "bytes",
+      1.0 * state.range(0) * position_count * GetKvPositionByteSize(shape));
 }
 
 // Arguments: sequences; rows per sequence.

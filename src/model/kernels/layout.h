@@ -81,8 +81,8 @@ class KvBlock {
   // Returns the offset of a block in its page.
   static constexpr size_t GetOffset(AttentionShape shape, int layer,
                                     int kv_head) {
-    return layer * shape.GetKvLayerByteSize() +
-           kv_head * GetByteSize(shape.head_size);
+    return (layer * shape.kv_head_count + kv_head) *
+           shape.GetKvPageShape(1).GetBlockStride();
   }
 
   KvBlock(std::byte* data, int head_size)

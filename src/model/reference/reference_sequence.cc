@@ -29,9 +29,10 @@ absl::StatusOr<ReferenceSequence> ReferenceSequence::Create(
         "the prompt and the output must total 1 to {} tokens; got {}",
         context_length, capacity));
   }
-  const size_t byte_size = DivideRoundingUp(capacity, kKvPagePositionCount) *
-                               model.decoder->GetKvPageByteSize() +
-                           capacity * model.decoder->GetQueryByteSize();
+  const size_t byte_size =
+      model.decoder->GetKvPageShape().GetArrayByteSize(
+          DivideRoundingUp(capacity, kKvPagePositionCount)) +
+      capacity * model.decoder->GetQueryByteSize();
   ASSIGN_OR_RETURN(
       MappedMemory memory,
       MappedMemory::Reserve(byte_size, MappedMemory::PageSize::kHuge));
@@ -41,12 +42,10 @@ absl::StatusOr<ReferenceSequence> ReferenceSequence::Create(
 ReferenceSequence::ReferenceSequence(const ReferenceModel& model,
                                      size_t capacity, MappedMemory memory)
     : model_(&model), capacity_(capacity), memory_(std::move(memory)) {
-  std::byte* address = memory_.data();
-  while (kv_pages_.size() * kKvPagePositionCount < capacity) {
-    kv_pages_.push_back(address);
-    address += model.decoder->GetKvPageByteSize();
-  }
-  queries_ = address;
+  const KvPageShape shape = model.decoder->GetKvPageShape();
+  while (kv_pages_.size() * kKvPagePositionCount < capacity)
+    kv_pages_.push_back(memory_.data() + shape.GetPageOffset(kv_pages_.size()));
+  queries_ = memory_.data() + shape.GetArrayByteSize(kv_pages_.size());
 }
 
 absl::Status ReferenceSequence::Append(std::span<const TokenId> tokens,

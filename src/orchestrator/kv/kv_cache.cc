@@ -1,7 +1,6 @@
 #include "orchestrator/kv/kv_cache.h"
 
 #include <cassert>
-#include <cstring>
 #include <stdexcept>
 #include <utility>
 
@@ -43,9 +42,9 @@ void KvCache::PageTable::AdoptPrefix(PrefixCache::Match match) {
   pages_.clear();
   prefix_position_count_ = match.token_count;
   if (match.token_count % kKvPagePositionCount != 0) {
-    KvPage copy = cache_.AllocatePage();
-    std::memcpy(copy.get(), match.pages.back().get(),
-                cache_.pool_->page_size());
+    KvPage copy = cache_.AllocatePage(
+        std::span(match.pages).first(match.pages.size() - 1));
+    cache_.pool_->CopyPage(match.pages.back().get(), copy.get());
     match.pages.back() = std::move(copy);
   }
   for (KvPage& page : match.pages) AppendPage(std::move(page));
@@ -53,7 +52,7 @@ void KvCache::PageTable::AdoptPrefix(PrefixCache::Match match) {
 
 void KvCache::PageTable::AllocatePositions(int position_count) {
   while (pages_.size() < CountPages(position_count)) {
-    AppendPage(cache_.AllocatePage());
+    AppendPage(cache_.AllocatePage(pages_));
   }
 }
 
@@ -77,14 +76,17 @@ double KvCache::GetReservedFraction() const {
          GetPositionCapacity();
 }
 
-KvPage KvCache::TryAllocatePage() {
-  KvPage page = pool_->Allocate();
-  while (!page && prefix_cache_.EvictPage()) page = pool_->Allocate();
+KvPage KvCache::TryAllocatePage(std::span<const KvPage> previous_pages) {
+  const std::byte* previous_page =
+      previous_pages.empty() ? nullptr : previous_pages.back().get();
+  KvPage page = pool_->AllocateAfter(previous_page);
+  while (!page && prefix_cache_.EvictPage())
+    page = pool_->AllocateAfter(previous_page);
   return page;
 }
 
-KvPage KvCache::AllocatePage() {
-  if (KvPage page = TryAllocatePage()) return page;
+KvPage KvCache::AllocatePage(std::span<const KvPage> previous_pages) {
+  if (KvPage page = TryAllocatePage(previous_pages)) return page;
   throw std::logic_error("KV reservations exceed the page capacity");
 }
 

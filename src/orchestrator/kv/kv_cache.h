@@ -90,14 +90,15 @@ class KvCache {
   double GetReservedFraction() const;
   int CountCachedPages() const { return prefix_cache_.GetPageCount(); }
 
-  // Evicts from the prefix cache if it must. Returns null if that is empty.
-  KvPage TryAllocatePage();
+  // Returns a page to follow `previous_pages`. Evicts from the prefix cache if
+  // it must. Returns null if that is empty.
+  KvPage TryAllocatePage(std::span<const KvPage> previous_pages = {});
 
   KvPagePool& pool() { return *pool_; }
   PrefixCache& prefix_cache() { return prefix_cache_; }
 
  private:
-  KvPage AllocatePage();
+  KvPage AllocatePage(std::span<const KvPage> previous_pages);
 
   std::unique_ptr<KvPagePool> pool_;
   PrefixCache prefix_cache_;

@@ -2,6 +2,10 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <random>
+#include <utility>
+
 #include "base/task_pool.h"
 #include "gmock/gmock.h"
 
@@ -12,7 +16,7 @@ constexpr size_t kPageSize = 64 << 10;
 constexpr int kPageCapacity = 64;  // Two slabs.
 
 std::unique_ptr<KvPagePool> CreatePool() {
-  return *KvPagePool::Create(kPageSize, kPageCapacity * kPageSize);
+  return *KvPagePool::Create({1, kPageSize}, kPageCapacity * kPageSize);
 }
 
 TEST(KvPagePoolTest, ReusesLowestFreePage) {
@@ -69,7 +73,7 @@ TEST(KvPagePoolTest, PrefaultsNextSlabUntilAllPagesAreFree) {
 TEST(KvPagePoolTest, PrefaultsLastSlabOnlyUpToTheMemoryLimit) {
   // A slab has 32 of these pages, and the second one only 8.
   constexpr size_t kMemoryLimit = 5 * kHugePageSize;
-  const auto pool = *KvPagePool::Create(kHugePageSize / 8, kMemoryLimit);
+  const auto pool = *KvPagePool::Create({1, kHugePageSize / 8}, kMemoryLimit);
   std::vector<KvPage> pages(32);
   for (KvPage& page : pages) page = pool->Allocate();
   {
@@ -111,6 +115,78 @@ std::unique_ptr<KvCache::PageTable> AllocateTable(KvCache& cache,
   EXPECT_TRUE(table->TryReserve(position_count));
   table->AllocatePositions(position_count);
   return table;
+}
+
+// Returns how many pages of `table` directly follow the previous one in memory.
+int CountAdjacentPages(const KvCache::PageTable& table, size_t block_size) {
+  int count = 0;
+  for (size_t index = 1; index < table.pages().size(); ++index)
+    count +=
+        table.addresses()[index] == table.addresses()[index - 1] + block_size;
+  return count;
+}
+
+TEST(KvCacheTest, SequencesThatGrowInTurnGetAdjacentBlocks) {
+  constexpr KvPageShape kShape{8, kPageSize / 8};
+  constexpr int kPageCount = 2 * kKvGroupPageCount;
+  KvCache cache(*KvPagePool::Create(kShape, 2 * kPageCapacity * kPageSize), 0);
+  const auto older_table = AllocateTable(cache, kPageCapacity);
+  KvCache::PageTable first(cache, kPageCount * kKvPagePositionCount);
+  KvCache::PageTable second(cache, kPageCount * kKvPagePositionCount);
+
+  for (int count = 1; count <= kPageCount; ++count) {
+    for (KvCache::PageTable* table : {&first, &second}) {
+      ASSERT_TRUE(table->TryReserve(count * kKvPagePositionCount));
+      table->AllocatePositions(count * kKvPagePositionCount);
+    }
+  }
+
+  EXPECT_EQ(CountAdjacentPages(first, kShape.block_size), kPageCount - 2);
+  EXPECT_EQ(CountAdjacentPages(second, kShape.block_size), kPageCount - 2);
+}
+
+TEST(KvPagePoolTest, SequencesOfOnePageShareGroups) {
+  const auto pool = CreatePool();
+  std::vector<KvPage> pages(kPageCapacity / 4);
+
+  for (KvPage& page : pages) page = pool->AllocateAfter(nullptr);
+
+  EXPECT_EQ(pool->GetResidentBytes(), kHugePageSize);
+}
+
+TEST(KvPagePoolTest, RandomAllocationsUseEveryPageAndNeverOverlap) {
+  // A slab has room for 37.9 of these pages.
+  constexpr KvPageShape kShape{6, 9216};
+  const auto pool = *KvPagePool::Create(kShape, 5 * kHugePageSize / 2);
+  std::mt19937 random(1);
+  std::vector<KvPage> pages(pool->page_capacity());
+  const auto get_block = [&](size_t index, size_t block) {
+    return std::span(pages[index].get() + block * kShape.GetBlockStride(),
+                     kShape.block_size);
+  };
+  const auto allocate = [&](size_t index) {
+    pages[index] = pool->AllocateAfter(pages[random() % pages.size()].get());
+    ASSERT_NE(pages[index], nullptr);
+    for (size_t block = 0; block < kShape.block_count; ++block)
+      std::ranges::fill(get_block(index, block), static_cast<std::byte>(index));
+  };
+
+  for (int step = 0; step < 2000; ++step) {
+    const size_t index = random() % pages.size();
+    if (!std::exchange(pages[index], nullptr)) allocate(index);
+  }
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (!pages[index]) allocate(index);
+  }
+
+  EXPECT_EQ(pool->AllocateAfter(pages[0].get()), nullptr);
+  for (size_t index = 0; index < pages.size(); ++index) {
+    for (size_t block = 0; block < kShape.block_count; ++block) {
+      EXPECT_EQ(std::ranges::count(get_block(index, block),
+                                   static_cast<std::byte>(index)),
+                kShape.block_size);
+    }
+  }
 }
 
 TEST(KvCacheTest, ReleaseWaitsForTheLastPin) {

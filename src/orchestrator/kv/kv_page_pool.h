@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <set>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "absl/status/statusor.h"
 #include "base/executor.h"
 #include "base/mapped_memory.h"
+#include "model/kernels/kv_page_shape.h"
 
 namespace moeserve {
 
@@ -22,10 +24,18 @@ using KvPage = std::shared_ptr<std::byte>;
 class KvPagePool {
  public:
   static absl::StatusOr<std::unique_ptr<KvPagePool>> Create(
-      size_t page_size, size_t memory_limit);
+      KvPageShape shape, size_t memory_limit);
 
-  // Returns null if every page is in use. The contents are arbitrary.
+  // Returns the lowest free page, or null if every page is in use. The contents
+  // are arbitrary.
   KvPage Allocate();
+
+  // The same for the page that attention reads after `previous_page`, which is
+  // null at the start of a sequence. Prefers the adjacent page, and then the
+  // start of an empty group.
+  KvPage AllocateAfter(const std::byte* previous_page);
+
+  void CopyPage(const std::byte* source, std::byte* destination) const;
 
   // Makes the slabs that will be allocated next resident, in background jobs.
   // A page fault inside a layer step would stall its whole cohort, in a virtual
@@ -36,7 +46,7 @@ class KvPagePool {
   // a reserve in proportion to the used pages.
   void ReleaseUnusedSlabs();
 
-  size_t page_size() const { return page_size_; }
+  size_t page_size() const { return shape_.GetByteSize(); }
   int page_capacity() const { return page_capacity_; }
   int used_page_count() const { return used_page_count_; }
   size_t GetResidentBytes() const;
@@ -48,22 +58,34 @@ class KvPagePool {
     bool was_used = false;  // Since the last ReleaseUnusedSlabs().
   };
 
-  KvPagePool(size_t page_size, size_t memory_limit);
+  KvPagePool(KvPageShape shape, size_t memory_limit);
+  int GetPageIndex(const std::byte* page) const;
+  bool IsUsed(int page_index) const;
+  int GetLowestEmptyGroup() const;
+  KvPage AllocateAt(int page_index);
   void Free(int page_index);
   // Returns the bytes of the huge pages that hold a slab's KV pages.
   size_t GetSlabBytes(int slab_index) const;
+  // Counts only empty groups, because the other free pages are the last choice.
   int GetResidentFreePageCount() const {
-    return resident_slab_count_ * pages_per_slab_ - used_page_count_;
+    return resident_slab_count_ * pages_per_slab_ - CountUsedGroupPages();
+  }
+  // Returns the pages, used or free, of the groups that are not empty.
+  int CountUsedGroupPages() const {
+    return (used_masks_.size() - empty_groups_.size()) * kKvGroupPageCount;
   }
 
-  const size_t page_size_;
+  const KvPageShape shape_;
   const size_t slab_size_;
   const int pages_per_slab_;
   const int page_capacity_;
   MappedMemory memory_;
   std::vector<Slab> slabs_;
-  std::set<int> free_indices_;  // Free pages below `end_index_`.
-  int end_index_ = 0;           // All pages from here on are free.
+  // A bit for each used page of a group. All later groups are empty.
+  std::vector<uint8_t> used_masks_;
+  // Indices of `used_masks_`.
+  std::set<int> empty_groups_;
+  std::set<int> partial_groups_;
   int used_page_count_ = 0;
   int resident_slab_count_ = 0;
   std::atomic<int> prefault_job_count_ = 0;

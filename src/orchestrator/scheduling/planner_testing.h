@@ -63,7 +63,7 @@ class PlannerFixture : public testing::Test {
   const ModelConfig config_ = *GetPresetConfig("standard");
   SchedulerOptions options_;
   TimePoint now_;
-  KvCache kv_cache_{*KvPagePool::Create(kOsPageSize, kHugePageSize), 0};
+  KvCache kv_cache_{*KvPagePool::Create({1, kOsPageSize}, kHugePageSize), 0};
   CostModel cost_model_{config_, kThreadCount};
   FairQueue fair_queue_;
   DecodePlanner decode_planner_{cost_model_, fair_queue_, options_};

@@ -86,7 +86,8 @@ void Scheduler::ShareComputedPrefix(Sequence& sequence) {
   if (partial_count == 0) return;
   table.ExtendPrefix(position_count);
   context_.decoder.CopyKvPositions(partial_count, pages.back().get(),
-                                   table.pages().back().get());
+                                   table.pages().back().get(),
+                                   KvCopyDirection::kPageToPage);
 }
 
 // A longer wait for a prefix, as in a fetch, does not count toward the

@@ -29,9 +29,9 @@ struct Stream {
 class SchedulerTest : public testing::Test {
  protected:
   void CreateScheduler(int thread_count, size_t kv_memory_bytes = 256 << 20) {
-    kv_cache_.emplace(*KvPagePool::Create(model_.decoder->GetKvPageByteSize(),
-                                          kv_memory_bytes),
-                      kv_memory_bytes);
+    kv_cache_.emplace(
+        *KvPagePool::Create(model_.decoder->GetKvPageShape(), kv_memory_bytes),
+        kv_memory_bytes);
     scheduler_.reset();
     task_pool_.emplace(thread_count, "test");
     scheduler_.emplace(

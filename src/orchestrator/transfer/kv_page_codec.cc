@@ -26,7 +26,7 @@ int GetEndPageIndex(const wire::KvPages& message) {
 }  // namespace
 
 KvPageCodec::KvPageCodec(const Decoder& decoder)
-    : decoder_(decoder), page_size_(decoder.GetKvPageByteSize()) {}
+    : decoder_(decoder), page_size_(decoder.GetKvPageShape().GetByteSize()) {}
 
 uint64_t KvPageCodec::ComputePagesChecksum(TenantId tenant,
                                            std::span<const TokenId> tokens,
@@ -57,7 +57,8 @@ wire::KvPages KvPageCodec::Encode(TenantId tenant,
   for (int index = first_page_index; index < GetEndPageIndex(message);
        ++index, destination += page_size_) {
     decoder_.CopyKvPositions(CountPagePositions(message, index),
-                             match.pages[index].get(), destination);
+                             match.pages[index].get(), destination,
+                             KvCopyDirection::kPageToMessage);
   }
   message.set_checksum(ComputePagesChecksum(tenant, tokens, message));
   return message;
@@ -89,7 +90,8 @@ void KvPageCodec::Decode(const wire::KvPages& message,
   for (int index = message.first_page_index(); index < GetEndPageIndex(message);
        ++index, source += page_size_) {
     decoder_.CopyKvPositions(CountPagePositions(message, index), source,
-                             pages[index].get());
+                             pages[index].get(),
+                             KvCopyDirection::kMessageToPage);
   }
 }
 

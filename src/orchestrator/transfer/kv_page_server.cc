@@ -78,7 +78,7 @@ absl::Status KvPageServer::StorePages(TenantId tenant,
     return absl::OkStatus();
   pages.resize(message.first_page_index());
   while (pages.size() * kKvPagePositionCount < tokens.size()) {
-    if (!pages.emplace_back(kv_cache_.TryAllocatePage()))
+    if (!pages.emplace_back(kv_cache_.TryAllocatePage(pages)))
       return absl::OkStatus();
   }
   codec_.Decode(message, pages);

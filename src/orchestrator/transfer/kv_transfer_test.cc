@@ -39,7 +39,7 @@ class KvTransferTest : public testing::Test {
   struct Node {
     explicit Node(KvTransferTest& test)
         : kv_cache(
-              *KvPagePool::Create(test.decoder_.GetKvPageByteSize(), 32 << 20),
+              *KvPagePool::Create(test.decoder_.GetKvPageShape(), 32 << 20),
               32 << 20),
           scheduler(test.event_loop_, test.decoder_, kv_cache, test.experts_,
                     task_pool,
@@ -298,7 +298,11 @@ TEST_F(KvTransferTest, MessageHasNoByteOfAnUnwrittenPosition) {
       std::vector<KvPage> pages(4);
       for (KvPage& page : pages) {
         page = source_.kv_cache.pool().Allocate();
-        std::memset(page.get(), filler, decoder_.GetKvPageByteSize());
+        const KvPageShape shape = decoder_.GetKvPageShape();
+        for (size_t block = 0; block < shape.block_count; ++block) {
+          std::memset(page.get() + block * shape.GetBlockStride(), filler,
+                      shape.block_size);
+        }
       }
     }
     const auto sequence = ComputeHistory(source_, std::vector<TokenId>(39, 7));
