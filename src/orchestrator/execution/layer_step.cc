@@ -72,6 +72,16 @@ void PrefetchSharedBytes(const void* address, size_t size, bool is_written) {
   asm volatile("");  // Otherwise GCC deletes callers that only prefetch.
 }
 
+// Makes sequences with the same leading KV pages adjacent, so that a task reads
+// those from memory once. The later layers keep the order.
+void SortByKvPages(SegmentList& segments) {
+  const auto get_pages = [](const std::unique_ptr<Segment>& segment) {
+    return std::span(segment->rows[0].kv_pages,
+                     DivideRoundingUp(segment->end, kKvPagePositionCount));
+  };
+  std::ranges::sort(segments, std::ranges::lexicographical_compare, get_pages);
+}
+
 // Fills the element of SequenceRequest::prompt_logprobs for `position`.
 const SampledToken& ScorePosition(const SequenceRequest& request, int position,
                                   std::span<const float> logits) {
@@ -96,6 +106,7 @@ LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
     if (priority == Priority::kBackground) PlanScoreTasks();
     return;
   }
+  if (layer == 0 && priority == Priority::kUrgent) SortByKvPages(segments_);
   batch_row_indices_.reserve(segments_.size() + 1);
   for (const auto& segment : segments_) {
     batch_row_indices_.push_back(batch_->row_count);

@@ -15,7 +15,8 @@ namespace moeserve {
 class LayerStep {
  public:
   // Segments of one sequence must be in position order. Urgent segments must be
-  // single sampled rows whose earlier positions have passed this layer.
+  // single sampled rows whose earlier positions have passed this layer; the
+  // first layer reorders them.
   LayerStep(const Decoder& decoder, int layer, SegmentList segments,
             Priority priority, int thread_count);
 
