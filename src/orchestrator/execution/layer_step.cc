@@ -16,7 +16,6 @@ namespace {
 
 // More tasks balance the threads better; larger ones reuse weights and KV more.
 constexpr int kTasksPerThread = 4;
-constexpr double kDecodeTasksPerThread = 1.5;  // Of the remaining work.
 constexpr double kMinTaskCost = 40e-6;
 // Also the longest time that an urgent step waits for a background task.
 constexpr double kMaxTaskCost = 150e-6;
@@ -134,8 +133,8 @@ void LayerStep::PlanDecodeTasks(int thread_count) {
                                       local_cost_ / thread_count));
   double remaining_cost = local_cost_;
   for (int index = 0; index < segments_.size();) {
-    const double task_cost = std::max(
-        min_task_cost, remaining_cost / (kDecodeTasksPerThread * thread_count));
+    const double task_cost =
+        std::max(min_task_cost, remaining_cost / thread_count);
     const int begin = index;
     double cost = 0;
     for (; cost < task_cost && index < segments_.size() &&
