@@ -13,8 +13,8 @@ every task, so each burst that hits a decode task stalls all streams.
 | Leave the task's rows behind | They still lose 10 ms, and then form a small cohort; an expert task touches most rows |
 | Run the task again | **Kept** |
 
-A task has an exclusive start, a repeatable middle and an exclusive commit. Attention copies its residuals and
-queries in and out; all copying in the cluster takes 0.7% of the CPU time. An expert task copies nothing: its
+A task has an exclusive start, a repeatable middle and an exclusive commit. Attention works on copies of its
+queries; [it once copied the residuals too](orchestrator-cpu-time.md). An expert task copies nothing: its
 second run has a second output buffer, and the gated sums read the winner's.
 
 The slower run goes on reading after its job is complete. The host therefore keeps the call and pins the
