@@ -6,7 +6,7 @@ import math
 
 from flag_table import parse_seconds
 from host_files import HostFiles
-from inventory import NODE_ROLES, WORKER_ROLES, Endpoint, Flags, Host, Inventory
+from inventory import NODE_ROLES, Endpoint, Flags, Host, Inventory
 from ledger import LEDGER_PORTS, add_ledger_authority, format_ledger_url, list_monitor_addresses
 from secret_store import METRICS_AUTHORITY, SecretStore
 from toml_table import InventoryError
@@ -16,8 +16,6 @@ MIN_DRAIN_TIME_SECONDS = 2  # For the health check of an operator's load balance
 # The tools of cloud providers need a writable home directory.
 AUTOSCALING_SETTINGS = ["StateDirectory=moeserve-provider", "StateDirectoryMode=0700",
                         "Environment=HOME=/var/lib/moeserve-provider"]
-# Lets a compute thread leave the policy SCHED_IDLE; see docs/threads.md.
-WORKER_SETTINGS = ["AmbientCapabilities=CAP_SYS_NICE"]
 GATEWAY_SETTINGS = [
     "StateDirectory=moeserve-spool", "StateDirectoryMode=0700",
     "AmbientCapabilities=CAP_NET_BIND_SERVICE",
@@ -99,8 +97,6 @@ def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: Host
         flags |= inventory.autoscaling_flags
         if inventory.autoscaling_flags:
             settings += AUTOSCALING_SETTINGS
-    if node.role in WORKER_ROLES:
-        settings += WORKER_SETTINGS
     if node.role == "gateway":
         secret_values["admin-key"] = secrets.get_password("admin-key")
         flags["peer-listen"] = node.format_address(inventory, "-peer")

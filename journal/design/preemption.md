@@ -31,7 +31,7 @@ The tunnel's threads waited about 0.55 ms more for cores in each round trip. The
 ## Changes
 
 1. **Preemption points.** The kernels call `TaskPool::YieldToUrgentTasks()`. It runs the pool's own decode tasks nested in the prefill task, and passes the core to the other role's. A mask in the core table returns the core to the interrupted task first.
-2. **`SCHED_IDLE` during prefill.** The kernel treats such a core as idle when it places a thread that wakes, so the tunnel and the loops take cores in prefill, and not cores in decode.
+2. **`SCHED_IDLE` during prefill, [since removed](#why-sched_idle-was-removed).** The kernel treats such a core as idle when it places a thread that wakes, so the tunnel and the loops take cores in prefill, and not cores in decode.
 3. **The event loop borrows a core from prefill** too, and not only [a free one](wake-ups.md). It then runs 53% of the attention jobs and 75% of the expert jobs, instead of 27% and 43%, and needs no wake-up at their end.
 
 On a cluster of eight-core Zen 4 VMs, the variants changed every 200 ms on all machines at once. One run, with 80,000 to 110,000 decode layers of 38 rows for each, and the equal expert tasks. Means in µs:
@@ -41,13 +41,13 @@ On a cluster of eight-core Zen 4 VMs, the variants changed every 200 ms on all m
 | Before | 4,585 | 413 | 3,248 | 641 | 14,450 |
 | Preemption points | 4,455 | 371 | 3,190 | 597 | 15,520 |
 | And `SCHED_IDLE` | 4,312 | 357 | 3,067 | 594 | 15,220 |
-| **And the borrowed core (kept)** | **4,300** | **329** | 3,127 | **565** | 14,800 |
+| And the borrowed core | 4,300 | 329 | 3,127 | 565 | 14,800 |
 | The third row, and idle cores poll for 0.3 ms under `SCHED_IDLE` | 4,422 | 360 | 3,227 | 556 | 15,230 |
 | For 2 ms | 4,617 | 346 | 3,414 | 574 | 15,780 |
 | That, and the borrowed core | 4,388 | 308 | 3,289 | 518 | 14,780 |
 | That, with decode tasks under `SCHED_IDLE` too | 4,473 | 288 | 3,371 | 536 | 15,970 |
 
-So a gap is 6.8 ms shorter, 3.8 of them in the queues. The borrowed core shortens the queues by 57 µs; its gain for the whole layer is within the noise of the network time.
+So all three made a gap 6.8 ms shorter, and preemption points alone 3.1. Beside `SCHED_IDLE`, the borrowed core shortens the queues by 57 µs; its gain for the whole layer is within the noise of the network time.
 In the emulation, each change's own gain for a layer was:
 
 | | µs, in separate runs |
@@ -60,11 +60,19 @@ In the emulation, each change's own gain for a layer was:
 
 - **One machine loses throughput to preemption,** so a pool that polls does not preempt. Saturated on eight cores, a decode layer was 10 and 13% shorter, but 6.6 and 3.1% fewer rows were computed, weighted by their cost.
   Decode rows took 3 to 9% longer, probably because their reads no longer overlap prefill's arithmetic on other cores.
-- **`SCHED_IDLE` takes 2.6 to 3.7% of the roles' CPU time:** 1.0 in interrupts between cores, 0.9 in changes of the policy, and 0.3 in reading `/proc`. Preemption points took none that a profile could show.
+- **`SCHED_IDLE` took 2.6 to 3.7% of the roles' CPU time:** 1.0 in interrupts between cores, 0.9 in changes of the policy, and 0.3 in reading `/proc`. Preemption points took none that a profile could show.
   On a saturated worker without a tunnel, three runs computed 6, 11 and 3% fewer weighted rows with all three changes or with this one, while the layer was 11, 4 and 21% shorter. Compilers and the load generator shared those cores, and gain from the policy too.
-  Saturated VMs were not compared. A unit without `CAP_SYS_NICE` turns the policy off.
-- **`SCHED_IDLE` can starve.** Beside a busy loop of its own scheduling group, a probe got 0.3% of its core and waited for up to 1.4 s, possibly with a lock. So a watchdog thread restores the policy after 5 to 10 ms without progress,
-  and a contention monitor keeps it restored. Both need the right to leave `SCHED_IDLE`, which is why the policy is not simply set once, for separate prefill threads.
+  Saturated VMs were not compared.
+- **`SCHED_IDLE` can starve.** Beside a busy loop of its own scheduling group, a probe got 0.3% of its core and waited for up to 1.4 s, possibly with a lock. So a watchdog thread restored the policy after 5 to 10 ms without progress,
+  and a contention monitor kept it restored. Both needed `CAP_SYS_NICE` to leave `SCHED_IDLE`, which is why the policy was not simply set once, for separate prefill threads.
+
+## Why `SCHED_IDLE` was removed
+
+Commit cda85e66 has the code, and e37a32fa the units' capability. The policy ranks prefill below every other thread of its scheduling group, so [a job at nice 19 made a worker refuse requests](../bugs/serving/low-priority-job-starves-prefill.md).
+A stricter contention monitor ended the refusals, but the slowest first token beside such a job still took 1.3 to 2.3 times as long as alone. A thread's run-queue time does not say who ran instead, so no threshold separates that job from the
+tunnel and the loops, which should take those cores. The gain was not measured with the stricter monitor.
+
+The removal gives up 143 µs of a decode layer on VMs (3.4 ms of a gap), and returns about 3% of the CPU time; both are the measurements above. The borrowed core was measured only beside the policy. Without it, a loop probably wakes on a core in prefill less often.
 
 ## What failed
 

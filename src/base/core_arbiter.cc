@@ -99,10 +99,7 @@ CoreArbiter::CoreArbiter(const ThreadOptions& options)
     : is_pinned_(options.is_pinned),
       should_poll_(is_pinned_ && options.should_poll),
       cores_(options.cores.empty() ? GetAffinity(0) : options.cores),
-      table_(OpenCoreTable(options)),
-      idle_policy_(is_pinned_ && !should_poll_
-                       ? IdlePolicy::Create(options.GetWorkerCount())
-                       : nullptr) {
+      table_(OpenCoreTable(options)) {
   auto core = cores_.rbegin();
   for (int index = 0; index < options.GetWorkerCount(); ++index) {
     // An unpinned worker has an entry of the private table to itself.
@@ -196,7 +193,6 @@ bool CoreArbiter::WaitForCore(int worker_index) {
     const bool may_assign_core = owner == computing || owner == polling ||
                                  (owner == Owner{} && member_index);
     if (!may_assign_core) {
-      if (idle_policy_) idle_policy_->Leave(worker_index);
       if (SleepOrTakeCore(worker, wake_count, now)) break;
     } else if (!member_index) {
       PollOrReleaseCore(worker, owner, now);
@@ -211,15 +207,11 @@ bool CoreArbiter::WaitForCore(int worker_index) {
   return has_waited;
 }
 
-void CoreArbiter::SetWorkerPriority(int worker_index, Priority priority,
-                                    TimePoint now) {
+void CoreArbiter::SetWorkerPriority(int worker_index, Priority priority) {
   if (auto& task_priority = workers_[worker_index].core.task_priority;
       task_priority.load() != priority) {
     task_priority = priority;
   }
-  if (idle_policy_ == nullptr) return;
-  if (priority == Priority::kUrgent) return idle_policy_->Leave(worker_index);
-  idle_policy_->Enter(worker_index, now);
 }
 
 bool CoreArbiter::IsPreempted(const Worker& worker) const {

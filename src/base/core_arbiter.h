@@ -9,7 +9,6 @@
 
 #include "base/contention_monitor.h"
 #include "base/core_table.h"
-#include "base/idle_policy.h"
 #include "base/thread_options.h"
 
 namespace moeserve {
@@ -44,10 +43,9 @@ class CoreArbiter {
   // pool is stopping. Returns whether it had to wait.
   bool WaitForCore(int worker_index);
 
-  // Call it when the worker starts or continues a task, and with kUrgent before
-  // its thread ends. A pinned pool that does not poll shares its cores with
-  // sleeping threads, so it runs background tasks under an IdlePolicy.
-  void SetWorkerPriority(int worker_index, Priority priority, TimePoint now);
+  // Call it when the worker starts or continues a task. An event loop may
+  // borrow the core from a background task.
+  void SetWorkerPriority(int worker_index, Priority priority);
 
   // Returns whether a pool on the worker's core has an urgent task that no
   // thread has claimed, or an event loop has taken the core from the worker.
@@ -134,7 +132,6 @@ class CoreArbiter {
   const std::unique_ptr<CoreTable> table_;
   // By descending core, because the first cores take most interrupts.
   std::deque<Worker> workers_;
-  const std::unique_ptr<IdlePolicy> idle_policy_;  // May be null.
   std::atomic<bool> is_stopping_ = false;
   std::atomic<std::thread::id> event_loop_thread_;
   const Worker* borrowed_worker_ = nullptr;  // Only the event loop uses it.

@@ -1,9 +1,11 @@
 #include "base/core_arbiter.h"
 
+#include <sched.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <ctime>
 #include <deque>
 #include <future>
 #include <thread>
@@ -47,6 +49,47 @@ TEST_F(CoreArbiterTest, UrgentTaskPrecedesBackgroundTasksOfOtherPool) {
 
   // On an overloaded machine, each owner timeout allows one more.
   EXPECT_LT(count_at_urgent_task, 50);
+}
+
+// Compares CPU times, which other load on the core reduces alike.
+TEST_F(CoreArbiterTest, BackgroundJobPrecedesThreadOfLowestPriority) {
+  const auto get_cpu_seconds = [](clockid_t clock) {
+    timespec time{};
+    EXPECT_EQ(clock_gettime(clock, &time), 0);
+    return time.tv_sec + time.tv_nsec * 1e-9;
+  };
+  std::jthread busy_thread([this](const std::stop_token& token) {
+    EXPECT_TRUE(SetAffinity(one_core_.cores).ok());
+    while (!token.stop_requested()) {
+    }
+  });
+  const sched_param parameters{};
+  ASSERT_EQ(pthread_setschedparam(busy_thread.native_handle(), SCHED_IDLE,
+                                  &parameters),
+            0);
+  clockid_t busy_clock = 0;
+  ASSERT_EQ(pthread_getcpuclockid(busy_thread.native_handle(), &busy_clock), 0);
+  constexpr int kTaskCount = 1000;
+  constexpr double kTaskSeconds = 100e-6;
+  std::vector<double> busy_seconds;
+  std::promise<void> finished;
+  ThreadOptions options = one_core_;
+  options.should_poll = false;
+  TaskPool pool(options, "test");
+  const auto run_task = [&](int /*task_index*/) {
+    busy_seconds.push_back(get_cpu_seconds(busy_clock));
+    const double end_seconds =
+        get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) + kTaskSeconds;
+    while (get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) < end_seconds) {
+    }
+  };
+
+  pool.Submit({kTaskCount, run_task, [&](Duration) { finished.set_value(); },
+               Priority::kBackground});
+  finished.get_future().wait();
+
+  EXPECT_LT(busy_seconds.back() - busy_seconds.front(),
+            kTaskCount * kTaskSeconds / 4);
 }
 
 // The other member never returns the core, so the task ends after the timeout.
