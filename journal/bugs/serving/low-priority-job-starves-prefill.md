@@ -17,5 +17,6 @@ The table has the median and the slowest first token in seconds, for a prompt of
 
 **Fix.** The policy, its watchdog and the units' `CAP_SYS_NICE` are removed. No role lowers a thread's priority now, so other programs of any priority or scheduling group compete with prefill as they do on 0.8.0.
 [preemption.md](../../design/preemption.md#why-sched_idle-was-removed) has the cost.
+In another autogroup, nice has no effect and the job takes half of each core: the worker then refused 14 and 15 of 35 requests, and 0.8.0 refused 17.
 
 **Test.** `BackgroundJobPrecedesThreadOfLowestPriority` in `core_arbiter_test.cc`.
