@@ -68,6 +68,18 @@ TEST(OrchestratorPaceTest, NeitherOneStallNorALateClusterIsStarvation) {
   EXPECT_EQ(orchestrator.pace.GetStarvationPenalty(), 0);
 }
 
+TEST(OrchestratorPaceTest, OldPassKeepsStarvationButStartsNone) {
+  PacedOrchestrator orchestrator(0.6F, 3);
+  orchestrator.load.set_session_count(0);
+
+  orchestrator.ReportPasses(3, std::chrono::seconds(5));
+  EXPECT_TRUE(orchestrator.pace.is_starved());
+
+  orchestrator.ReportPasses(0.8F, std::chrono::seconds(1));
+  orchestrator.ReportPasses(3, std::chrono::seconds(5));
+  EXPECT_FALSE(orchestrator.pace.is_starved());
+}
+
 TEST(OrchestratorPaceTest, PenaltyOutlastsStarvationByMinutes) {
   PacedOrchestrator orchestrator(0.6F, 3);
   EXPECT_TRUE(orchestrator.pace.is_starved());

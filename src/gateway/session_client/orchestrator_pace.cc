@@ -26,17 +26,21 @@ void OrchestratorPace::RecordLoad(const wire::OrchestratorLoad& load,
                                   double median_gap_fraction,
                                   Duration interval) {
   const double seconds = ToSeconds(interval);
+  // Without sessions, the report is that of the last pass. It starts no
+  // starvation, but keeps one until a probe shows its end.
+  const bool has_sessions = load.session_count() > 0;
+  const double reported_fraction =
+      std::max(has_sessions || is_starved_ ? load.gap_fraction() : 0,
+               load.min_gap_fraction());
   gap_fraction_ =
-      std::lerp(gap_fraction_,
-                double{std::max(load.gap_fraction(), load.min_gap_fraction())},
+      std::lerp(gap_fraction_, reported_fraction,
                 std::min(1.0, seconds / ToSeconds(kPaceAveragingTime)));
   is_starved_ =
       gap_fraction_ > std::max(kMinStarvedGapFraction,
                                kMinStarvedMedianRatio * median_gap_fraction) &&
       gap_fraction_ * load.gap_limit_seconds() > ToSeconds(kMinStarvedPassTime);
   starved_seconds_ *= std::exp(-seconds / ToSeconds(kStarvationDecayTime));
-  // Without sessions, the report is that of its last pass.
-  if (is_starved_ && load.session_count() > 0)
+  if (is_starved_ && has_sessions)
     starved_seconds_ = std::min(kMaxStarvedSeconds, starved_seconds_ + seconds);
 }
 

@@ -282,8 +282,8 @@ void OrchestratorPool::ProbeSlowLinks() {
   }
   for (auto& [address, entry] : entries_) {
     OrchestratorLink& link = *entry.link;
-    if (IsSlow(link) && IsHealthy(link, now) && !IsForeign(link) &&
-        !IsLeaving(link) && link.session_count() == 0 &&
+    if ((IsSlow(link) || link.pace().is_starved()) && IsHealthy(link, now) &&
+        !IsForeign(link) && !IsLeaving(link) && link.session_count() == 0 &&
         link.load().session_count() == 0) {
       entry.probe.emplace(link);
     }

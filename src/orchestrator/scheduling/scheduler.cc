@@ -166,8 +166,7 @@ SchedulerStatistics Scheduler::GetStatistics() const {
       cost_model.GetMarginalSeconds(Priority::kUrgent, streams);
   statistics.min_pass_seconds = cost_model.PredictPassSeconds(
       Priority::kUrgent, {1, kPromptTokensWithinLimit});
-  if (statistics.running_sequence_count > 0)
-    statistics.current_pass_seconds = cost_model.GetCurrentDecodePassSeconds();
+  statistics.current_pass_seconds = cost_model.GetCurrentDecodePassSeconds();
   statistics.utilization = std::lerp(
       decode_.planner().GetUtilization(), 1,
       std::min(1.0, prefill_planner.GetServiceSeconds(in_flight_load) /

@@ -28,7 +28,7 @@ struct SchedulerStatistics {
   // The streams of the present mean length whose task time is the gap limit.
   double stream_capacity = 0;
   double min_pass_seconds = 0;      // Of a decode cohort with one row.
-  double current_pass_seconds = 0;  // Zero without running sequences.
+  double current_pass_seconds = 0;  // From the last few decode layers.
   // Another request would be admitted only at the expense of another.
   bool is_full = false;
   int64_t free_position_count = 0;  // As in wire::OrchestratorLoad.
