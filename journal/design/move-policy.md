@@ -50,7 +50,25 @@ All gateways replay at once from equal reports, so each replay chose among four 
 
 The medians show a gain. The longest stalls differ by less than their noise, so **the limit of 2 s has no margin**. Detection takes 0.6 s of it, and the rest is the slowest replay. Detecting a silence sooner would replay every stream of a machine that pauses for 0.4 s.
 
-## A marginal test
+Eight was also the count with which all three seeds passed at the time, which is chance. Making replays due 0.3 s earlier shortened no stall, and made more first tokens late.
 
-`KeepsGoodputWhileATenthOfTheWorkersIsCutOffInAnOverload` needs a goodput of 88.0 with seed 1. With the cut at 4.8, 4.9, 5.0 and 5.1 s, 0.8.0 has 87.5, 84.4, 88.1 and 90.4, and this policy had 89.9, 87.9, 87.0 and 87.9.
-Two of its ten workers are too slow for streams, so the lost one is about 15% of the capacity, which is the test's limit. Requiring a gain of 7% instead of 15% in the present passes changed nothing there, and was not kept.
+## An emptied orchestrator
+
+At first an orchestrator without sessions reported no current pass. Its streams now leave after two or three slow passes, which barely move the mean of 16, so it looked healthy and took another stream.
+`DistantOrchestratorCausesNoLongGapAndGetsNoStream` showed that. It now stays starved until a probe says otherwise. An old pass starts no starvation, since it may be noise.
+
+## Three simulated cases at their limits
+
+Any change of simulated timing flips some of their seeds. These are seeds 1 to 6, with all other changes of 0.9.0 to scheduling, admission and tasks:
+
+| | Limit | Before those and this policy | With them |
+|---|---|---|---|
+| Longest stall after a loss near capacity, s | 2 | 1.82, 2.03, 1.77, 1.93, 1.52, 1.61 | 1.75, 1.90, 1.95, 1.96, 1.66, 1.45 |
+| Admitted prompts are shorter than offered ones, on one machine at five times its capacity, % | 10 | 8.6, 4.9, 6.0, 7.7, 10.8, 6.2 | **10.5**, 3.8, 5.8, 8.4, 8.8, 7.3 |
+| Goodput that remains while the fastest of ten workers is cut off in an overload | 0.85 | 0.851, 0.858, 0.858, 0.853, 0.886, 0.891 | **0.809, 0.832, 0.806, 0.808**, 0.888, 0.853 |
+
+The first two have the same means as before. The first is required for seeds 1 to 3, and the second is an expected failure on its seed.
+
+**The third is a regression,** from a mean of 0.866 to 0.833, and an expected failure. This policy alone does not cause it: with the cut at 4.8, 4.9, 5.0 and 5.1 s, seed 1 had a goodput of 87.5, 84.4, 88.1 and 90.4 before, and 89.9, 87.9, 87.0 and 87.9 with it.
+Two of the ten workers are too slow for streams, so the lost one is at least an eighth of the capacity. The rest is the [overload signal](overload-signal.md), which puts all orchestrators into their cautious mode: without it the goodput during the cut is 3.7% higher,
+but in one seed only 98.98% of the admitted requests are good. I kept the signal. Two changes to routing, each on two seeds, gained nothing: a cost for a long present pass (−3.4%, −3.6%), and retries that skip full orchestrators in an overload (−3.3%, +3.2%).

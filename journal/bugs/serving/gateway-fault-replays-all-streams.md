@@ -6,6 +6,8 @@
 
 **Fix.** A stall needs another link that has received a frame at least 0.2 s into the silence, and that was not itself interrupted during it. Keepalives count. Sessions that were never acknowledged still move at once, since they need no replay.
 
-**Cost.** If all other links were interrupted too, a lost orchestrator's streams move when its connection closes, after 1.5 s instead of 0.6 s. Streams also still move if the fault outlasts that timeout.
+**Cost.** If all other links were interrupted too, a lost orchestrator's streams move when its connection closes, after 1.5 s instead of 0.6 s.
+
+**What remains.** The same case now has no move for a silence. But with TCP's backoff, a fault of 1.1 s closes some connections at their timeout, and 70 of the 170 streams still move for that. The prefill is 8,600 to 10,200 tokens, against 14,900 to 26,400.
 
 **Test.** `StaysIfAllLinksWereSilentEvenAfterOneReturns`.

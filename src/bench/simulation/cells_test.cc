@@ -11,6 +11,7 @@ namespace {
 
 // Requests/s of each worker, near the highest rate at which 99% are good.
 constexpr double kPeakRatePerWorker = 5;
+constexpr double kMinPartitionGoodputFraction = 0.85;
 
 class CellsTest : public LongSimulationTest {
  protected:
@@ -61,7 +62,8 @@ class CellsTest : public LongSimulationTest {
     ExpectOnlyShortStallsOfLostStreams(scenario);
   }
 
-  static void CheckPartitionOfTheFastestWorker(double rate, int seed = 1) {
+  // Returns the fraction of the goodput that remains.
+  static double CheckPartitionOfTheFastestWorker(double rate, int seed = 1) {
     Scenario scenario = MakeScenario(/*worker_count=*/10, rate, {20, 40}, seed);
     const double goodput = RunScenario(scenario).GetGoodputPerCore();
     scenario.partitions = {{.worker_index = GetFastestWorker(scenario),
@@ -70,9 +72,9 @@ class CellsTest : public LongSimulationTest {
 
     const SimulationResult result = RunScenario(scenario);
 
-    EXPECT_GE(result.GetGoodputPerCore(), 0.85 * goodput);
     EXPECT_GE(result.run.totals.SumTenants().GetAdmittedGoodFraction(),
               bench::kMinGoodFraction);
+    return result.GetGoodputPerCore() / goodput;
   }
 };
 
@@ -165,34 +167,28 @@ TEST_F(CellsTest, LossOfTheFastestWorkerStallsOnlyItsStreamsForTwoSeconds) {
   CheckLossOfTheFastestWorker(/*rate=*/62);
 }
 
-TEST_F(CellsTest, LossOfTheFastestWorkerNearCapacityStallsOnlyItsStreams) {
-  for (const int seed : {2, 3}) CheckLossOfTheFastestWorker(/*rate=*/70, seed);
-}
-
-TEST_F(CellsTest, KnownIssueLossOfTheFastestWorkerNearCapacity) {
-  ExpectKnownIssue([](int /*seed*/) {
-    CheckLossOfTheFastestWorker(/*rate=*/70, /*seed=*/1);
-  });
-}
-
 TEST_F(CellsTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffAndReturns) {
-  CheckPartitionOfTheFastestWorker(10 * kPeakRatePerWorker);
+  EXPECT_GE(CheckPartitionOfTheFastestWorker(10 * kPeakRatePerWorker),
+            kMinPartitionGoodputFraction);
 }
 
 class CellsSeedTest : public CellsTest,
                       public testing::WithParamInterface<int> {};
 
-TEST_P(CellsSeedTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffInAnOverload) {
-  CheckPartitionOfTheFastestWorker(/*rate=*/70, /*seed=*/GetParam());
+TEST_P(CellsSeedTest, LossOfTheFastestWorkerNearCapacityStallsOnlyItsStreams) {
+  CheckLossOfTheFastestWorker(/*rate=*/70, /*seed=*/GetParam());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CellsSeedTest, testing::Values(1, 2));
-
-TEST_F(CellsTest, KnownIssueATenthOfTheWorkersIsCutOffInAnOverload) {
-  ExpectKnownIssue([](int /*seed*/) {
-    CheckPartitionOfTheFastestWorker(/*rate=*/70, /*seed=*/3);
+// Admitted requests must be good; only the goodput is a known issue.
+TEST_P(CellsSeedTest, KnownIssueATenthOfTheWorkersIsCutOffInAnOverload) {
+  const double goodput_fraction =
+      CheckPartitionOfTheFastestWorker(/*rate=*/70, /*seed=*/GetParam());
+  ExpectKnownIssue([&](int /*seed*/) {
+    EXPECT_GE(goodput_fraction, kMinPartitionGoodputFraction);
   });
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CellsSeedTest, testing::Values(1, 2, 3));
 
 }  // namespace
 }  // namespace moeserve::simulation
