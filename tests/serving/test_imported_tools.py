@@ -98,18 +98,60 @@ def test_text_marker_starts_calls_only_where_the_grammar_allows_them(tmp_path, s
         assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", None)
 
 
-@mark_known_issue("arguments that are invalid for one tool would force the name of another")
-def test_arguments_may_precede_the_name_of_one_of_several_tools(tmp_path, start_cluster):
+@mark_known_issue("a mask cannot tell the integer 8.1e9 from the invalid 8.1")
+def test_integer_may_have_a_fraction_before_its_exponent(tmp_path, start_cluster):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config(
+        "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))
+    client = start_cluster(model_dir=import_checkpoint(checkpoint)).make_client()
+
+    def complete(type_name):
+        body = {"prompt": [1], "max_tokens": 5} | make_format_fields({"type": type_name})
+        return client.complete(body | force_text("8.1e9")).parse_json()["choices"][0]["text"]
+
+    assert complete("number") == "8.1e9"
+    text = complete("integer")
+    with check_known_issue():
+        assert text == "8.1e9"
+
+
+@mark_known_issue("a mask cannot tell 2e-5 from the invalid 2 if the maximum is 1")
+def test_number_may_exceed_its_maximum_before_its_exponent(tmp_path, start_cluster):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config(
+        "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))
+    client = start_cluster(model_dir=import_checkpoint(checkpoint)).make_client()
+
+    def complete(maximum):
+        body = {"prompt": [1], "max_tokens": 4} | make_format_fields({"maximum": maximum})
+        return client.complete(body | force_text("2e-5")).parse_json()["choices"][0]["text"]
+
+    assert complete(2) == "2e-5"
+    text = complete(1)
+    with check_known_issue():
+        assert text == "2e-5"
+
+
+def test_qwen3_format_makes_parallel_calls_and_renders_them(tmp_path, start_cluster):
     cluster = start_model(tmp_path, start_cluster, "--chat-format=qwen3")
 
+    # A further call starts with a line feed, which needs the model's unmasked choice.
+    fields = {"tool_choice": "required", "max_tokens": 900, "logit_bias": {ord("\n"): 6}}
+    choices = [get_streamed_choice(cluster, fields | {"seed": seed}) for seed in range(4)]
+    # The arguments of the only tool may precede its name.
     choice = get_streamed_choice(cluster, {
-        "tools": [*TOOLS, make_tool({"name": "subtract", "parameters": SCHEMA})],
         "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {ord("a"): 100},
         "return_token_ids": True})
+    assert choice["message"]["tool_calls"][0]["function"]["name"] == "add"
+    assert spell_tokens(choice["token_ids"]).startswith('<tool_call>\n{"arguments": {')
 
-    assert choice["finish_reason"] == "tool_calls"
-    with check_known_issue():
-        assert spell_tokens(choice["token_ids"]).startswith('<tool_call>\n{"arguments": {')
+    message = max((choice["message"] for choice in choices),
+                  key=lambda message: len(message["tool_calls"]))
+    calls = [f'<tool_call>\n{{"name": "add", "arguments": {call["function"]["arguments"]}}}\n'
+             "</tool_call>" for call in message["tool_calls"]]
+    assert len(calls) > 1
+    assert spell_prompt(cluster.make_client(), message | {"content": "Yes."}).endswith(
+        "<|im_start|>assistant\n" + "\n".join(["Yes.", *calls]) + "<|im_end|>\n<|im_start|>user"
+        + "\n<tool_response>\n3\n</tool_response>" * len(calls)
+        + "<|im_end|>\n<|im_start|>assistant\n")
 
 
 @pytest.mark.parametrize("changes, message", [
@@ -128,3 +170,17 @@ def test_bad_tool_format_is_refused(tmp_path, changes, message):
                           write_format(tmp_path, **changes), check=False)
 
     assert result.returncode != 0 and message in result.stderr, result.stderr
+
+
+@mark_known_issue("arguments that are invalid for one tool would force the name of another")
+def test_arguments_may_precede_the_name_of_one_of_several_tools(tmp_path, start_cluster):
+    cluster = start_model(tmp_path, start_cluster, "--chat-format=qwen3")
+
+    choice = get_streamed_choice(cluster, {
+        "tools": [*TOOLS, make_tool({"name": "subtract", "parameters": SCHEMA})],
+        "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {ord("a"): 100},
+        "return_token_ids": True})
+
+    assert choice["finish_reason"] == "tool_calls"
+    with check_known_issue():
+        assert spell_tokens(choice["token_ids"]).startswith('<tool_call>\n{"arguments": {')
