@@ -346,15 +346,19 @@ absl::Status RunOrchestrator(const OrchestratorOptions& options) {
   tokenizer.GetTokenIndex();  // Otherwise a request would wait for it.
   const ModelConfig& config = decoder->config();
 
-  ASSIGN_OR_RETURN(auto page_pool, KvPagePool::Create(decoder->GetKvPageShape(),
-                                                      options.kv_memory_bytes));
-  const int context_page_count =
-      DivideRoundingUp(config.context_length, kKvPagePositionCount);
-  if (page_pool->page_capacity() <= context_page_count) {
-    return absl::InvalidArgumentError(fmt::format(
-        "--kv-memory must hold more than one context of {} bytes; got {}",
-        context_page_count * page_pool->page_size(), options.kv_memory_bytes));
+  const KvPageShape page_shape = decoder->GetKvPageShape();
+  const int min_page_count =
+      DivideRoundingUp(config.context_length, kKvPagePositionCount) + 1;
+  const size_t min_byte_count = min_page_count * page_shape.GetByteSize();
+  if (options.kv_memory_bytes < min_byte_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("--kv-memory must be at least {} bytes, for one context "
+                    "and one more page; got {}",
+                    min_byte_count, options.kv_memory_bytes));
   }
+  ASSIGN_OR_RETURN(
+      auto page_pool,
+      KvPagePool::Create(page_shape, options.kv_memory_bytes, min_page_count));
 
   ASSIGN_OR_RETURN(const auto runtime,
                    NodeRuntime::Create(options.node, config.fingerprint));

@@ -3,7 +3,7 @@
 import contextlib
 import re
 
-from harness.load import SHORT_BODY
+from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY
 from harness.program import wait_until
 
 SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.0015"]
@@ -13,6 +13,16 @@ def fetch_orchestrator_metric(cluster, name):
     [process] = cluster.get_processes("orchestrator")
     return float(re.search(rf"^moeserve_orchestrator_{name} (\S+)$", cluster.fetch_metrics(process),
                            re.MULTILINE)[1])
+
+
+def test_smallest_kv_memory_serves_a_full_context(start_cluster):
+    """0.8.0 accepts this size, which holds fewer than 65 pages in whole groups."""
+    cluster = start_cluster(orchestrator_flag=["--kv-memory=6800KiB", *NO_ADMISSION_LIMITS])
+
+    response = cluster.make_client().complete(
+        {"prompt": [1000] * 4090, "max_tokens": 6, "ignore_eos": True})
+
+    assert response.parse_json()["usage"]["total_tokens"] == 4096
 
 
 def test_prompt_that_waits_for_memory_refuses_no_other_tenant(start_cluster):

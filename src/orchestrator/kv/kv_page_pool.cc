@@ -28,20 +28,23 @@ int RoundDownToGroups(size_t page_count) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<KvPagePool>> KvPagePool::Create(
-    KvPageShape shape, size_t memory_limit) {
-  std::unique_ptr<KvPagePool> pool(new KvPagePool(shape, memory_limit));
+    KvPageShape shape, size_t memory_limit, int min_page_count) {
+  std::unique_ptr<KvPagePool> pool(
+      new KvPagePool(shape, memory_limit, min_page_count));
   ASSIGN_OR_RETURN(pool->memory_,
                    MappedMemory::Reserve(pool->slabs_.size() * pool->slab_size_,
                                          MappedMemory::PageSize::kHuge));
   return pool;
 }
 
-KvPagePool::KvPagePool(KvPageShape shape, size_t memory_limit)
+KvPagePool::KvPagePool(KvPageShape shape, size_t memory_limit,
+                       int min_page_count)
     : shape_(shape),
       slab_size_(RoundUp(kMinPagesPerSlab * page_size(), kHugePageSize)),
       pages_per_slab_(RoundDownToGroups(slab_size_ / page_size())),
-      page_capacity_(
-          RoundDownToGroups(memory_limit * pages_per_slab_ / slab_size_)),
+      page_capacity_(std::max<int>(
+          RoundDownToGroups(memory_limit * pages_per_slab_ / slab_size_),
+          RoundUp(min_page_count, kKvGroupPageCount))),
       slabs_(DivideRoundingUp(page_capacity_, pages_per_slab_)) {}
 
 KvPage KvPagePool::Allocate() {

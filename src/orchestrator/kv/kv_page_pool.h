@@ -23,8 +23,10 @@ using KvPage = std::shared_ptr<std::byte>;
 // thread-safe; must outlive its pages.
 class KvPagePool {
  public:
+  // The capacity is what `memory_limit` holds in whole groups, but at least
+  // `min_page_count`, even if the groups of those pages exceed the limit.
   static absl::StatusOr<std::unique_ptr<KvPagePool>> Create(
-      KvPageShape shape, size_t memory_limit);
+      KvPageShape shape, size_t memory_limit, int min_page_count = 0);
 
   // Returns the lowest free page, or null if every page is in use. The contents
   // are arbitrary.
@@ -58,7 +60,7 @@ class KvPagePool {
     bool was_used = false;  // Since the last ReleaseUnusedSlabs().
   };
 
-  KvPagePool(KvPageShape shape, size_t memory_limit);
+  KvPagePool(KvPageShape shape, size_t memory_limit, int min_page_count);
   int GetPageIndex(const std::byte* page) const;
   bool IsUsed(int page_index) const;
   int GetLowestEmptyGroup() const;
