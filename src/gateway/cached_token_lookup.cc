@@ -10,6 +10,9 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kMinPrefixQueryInterval = std::chrono::milliseconds(20);
+// Bounds the rows that a waiting lookup reads per second, in batches that all
+// tenants share.
+constexpr Duration kQueryIntervalPerMatch = std::chrono::milliseconds(10);
 // An owner renews its lease every second, on the connection of its writes. So a
 // punctual renewal follows all writes that were due before it.
 constexpr Duration kMaxPunctualRenewalAge = std::chrono::milliseconds(1500);
@@ -91,11 +94,13 @@ void CachedTokenLookup::HandleMatches(const std::vector<PrefixMatch>& matches) {
   wait_start_time_ = wait_start_time_.value_or(now);
   if (!renewal_age) {
     // The other request may be a concurrent one, so its owner gets no longer.
-    if (query_time_ < *wait_start_time_ + kMaxFirstWriteDelay &&
-        std::ranges::any_of(
-            matches, std::bind_front(&CachedTokenLookup::MayPayForStart, this)))
-      return ScheduleQuery();
-    return Finish(token_count_);
+    const TimePoint deadline = *wait_start_time_ + kMaxFirstWriteDelay;
+    const auto unbilled_count = std::ranges::count_if(
+        matches, std::bind_front(&CachedTokenLookup::MayPayForStart, this));
+    if (unbilled_count == 0 || query_time_ >= deadline)
+      return Finish(token_count_);
+    return ScheduleQuery(
+        std::min(unbilled_count * kQueryIntervalPerMatch, deadline - now));
   }
 
   const TimePoint renewal_time = now - *renewal_age;
@@ -113,12 +118,12 @@ void CachedTokenLookup::HandleMatches(const std::vector<PrefixMatch>& matches) {
     return Finish(absl::UnavailableError(
         "the gateway of the previous turn has not committed its bill"));
   }
-  ScheduleQuery();
+  ScheduleQuery(Duration::zero());
 }
 
-void CachedTokenLookup::ScheduleQuery() {
-  timer_->expires_after(std::max(kMinPrefixQueryInterval,
-                                 (Clock::now() - *wait_start_time_) / 4));
+void CachedTokenLookup::ScheduleQuery(Duration min_delay) {
+  timer_->expires_after(std::max({min_delay, kMinPrefixQueryInterval,
+                                  (Clock::now() - *wait_start_time_) / 4}));
   timer_->async_wait([this, timer = std::weak_ptr(timer_)](auto /*error*/) {
     if (!timer.expired()) SendQuery();
   });

@@ -39,7 +39,7 @@ class CachedTokenLookup {
   };
 
   void SendQuery();
-  void ScheduleQuery();
+  void ScheduleQuery(Duration min_delay);
   void HandleMatches(const std::vector<PrefixMatch>& matches);
   void AddHistories(const PrefixMatch& match,
                     std::vector<History>& histories) const;

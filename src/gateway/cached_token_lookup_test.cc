@@ -16,8 +16,12 @@ class CachedTokenLookupTest : public GatewayFixture {
   void SetUp() override {
     GatewayFixture::SetUp();
     std::iota(first_prompt_.begin(), first_prompt_.end(), 300);
+    AcceptFirstPrompt(request_id_);
+  }
+
+  void AcceptFirstPrompt(const std::string& request_id) {
     std::optional<absl::StatusOr<Claim>> claim;
-    ledger_->Accept({.id = request_id_,
+    ledger_->Accept({.id = request_id,
                      .tenant_id = tenant_.tenant.id,
                      .model_fingerprint = context_->config.fingerprint,
                      .rates = GetBillingRates(context_->config),
@@ -66,6 +70,16 @@ TEST_F(CachedTokenLookupTest, SharedStartWaitsForTheFirstCommit) {
   prompt[150] = 1;
 
   EXPECT_EQ(CountCachedTokens(prompt, [this] { CommitFirstToken(); }), 128);
+}
+
+TEST_F(CachedTokenLookupTest, LookupInABurstIsRepeatedOnlyAtTheEndOfItsWait) {
+  for (int index = 0; index < 30; ++index)
+    AcceptFirstPrompt(GenerateRequestId("cmpl-"));
+  const TimePoint start_time = Clock::now();
+
+  EXPECT_EQ(CountCachedTokens(first_prompt_, [this] { CommitFirstToken(); }),
+            199);
+  EXPECT_GE(Clock::now() - start_time, std::chrono::milliseconds(300));
 }
 
 TEST_F(CachedTokenLookupTest, EqualPromptIsPaidIfNothingIsDelivered) {

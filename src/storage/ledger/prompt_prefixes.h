@@ -19,6 +19,9 @@ namespace moeserve {
 inline constexpr int kPrefixPageTokenCount = 64;
 
 struct PrefixQuery {
+  // NOLINTNEXTLINE(modernize-use-nullptr): the generated comparison with 0.
+  auto operator<=>(const PrefixQuery&) const = default;
+
   TenantId tenant_id = 0;
   uint64_t model_fingerprint = 0;
   std::vector<TokenId> prompt;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
+#include <map>
 
 #include "base/crypto.h"
 #include "base/parameter_error.h"
@@ -427,7 +429,16 @@ BatchResult FindRequests(Connection& connection,
 }
 
 absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
-    Connection& connection, std::span<const PrefixQuery> items) {
+    Connection& connection, std::span<const PrefixQuery> queries) {
+  // Each of a burst of equal prompts would read all the others, while other
+  // tenants' queries wait in the same batch.
+  std::map<std::reference_wrapper<const PrefixQuery>, size_t,
+           std::less<const PrefixQuery>>
+      indices;
+  std::vector<PrefixQuery> items;
+  for (const PrefixQuery& query : queries) {
+    if (indices.try_emplace(query, items.size()).second) items.push_back(query);
+  }
   using Query = const PrefixQuery&;
   constexpr const char* kStatement = R"(
     SELECT result.* FROM unnest($1, $2, $3, $4) WITH ORDINALITY
@@ -467,7 +478,11 @@ absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
       match.matched_token_count = match.prompt_token_count + spooled_count;
     }
   }
-  return matches;
+  std::vector<std::vector<PrefixMatch>> query_matches;
+  query_matches.reserve(queries.size());
+  for (const PrefixQuery& query : queries)
+    query_matches.push_back(matches[indices.at(query)]);
+  return query_matches;
 }
 
 absl::StatusOr<bool> RunMaintenance(Connection& connection,

@@ -89,7 +89,7 @@ BatchResult CancelRequests(postgres::Connection& connection,
 BatchResult FindRequests(postgres::Connection& connection,
                          std::span<const RequestQuery> items);
 absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
-    postgres::Connection& connection, std::span<const PrefixQuery> items);
+    postgres::Connection& connection, std::span<const PrefixQuery> queries);
 
 // Expires leases, rolls up and finalizes usage, applies monthly caps, and
 // archives and deletes old rows. Returns true if work remains.

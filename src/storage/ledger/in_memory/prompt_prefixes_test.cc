@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "storage/ledger/in_memory/contract_fixture_testing.h"
+#include "storage/ledger/request_store.h"
 #include "storage/ledger/schema.h"
 
 namespace moeserve::in_memory {
@@ -200,6 +201,31 @@ TEST_F(PromptPrefixTest, ReportsFurtherPagesOfARunningRequestWithoutABill) {
     EXPECT_EQ(CountPaidTokens(prompt), 192);
     EXPECT_EQ(count_pending_tokens(), 0);
   }
+}
+
+TEST_F(PromptPrefixTest, EqualQueriesOfABatchShareOneLookup) {
+  StartGateway(Backend::kPostgres);
+  const PrefixQuery query = MakeQuery(DrawTokens(70));
+  SettleOutput(AcceptPrompt(query.prompt), {1});
+  std::vector<PrefixQuery> queries(100, query);
+  ++queries[1].tenant_id;
+  ++queries[3].model_fingerprint;
+  ++queries[5].prompt[0];
+  queries[7].known_token_count = 70;
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  ASSERT_OK(connection.ExecuteScript("SET track_functions = 'pl'"));
+
+  ASSERT_OK_AND_ASSIGN(const auto matches, MatchPrompts(connection, queries));
+
+  ASSERT_EQ(matches.size(), queries.size());
+  for (size_t index = 0; index < matches.size(); ++index)
+    EXPECT_EQ(matches[index].empty(), index % 2 == 1 && index <= 7) << index;
+  ASSERT_OK(connection.ExecuteScript("SELECT pg_stat_force_next_flush()"));
+  ASSERT_OK_AND_ASSIGN(const auto result,
+                       connection.Execute("SELECT pg_stat_get_function_calls("
+                                          "'match_earlier_prompts'::regproc)",
+                                          {}));
+  EXPECT_EQ(result.GetRow(0).ReadInteger(), 2);  // For the indices 0 and 7.
 }
 
 TEST_F(PromptPrefixTest, SpoolProvesAnOutputWhoseTokensWereNeverCommitted) {
