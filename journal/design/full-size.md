@@ -196,3 +196,5 @@ I gave that one back with budget left, to keep a run for the fixes, and did not 
 ### Questions
 
 9. Where does a saturated worker's CPU time go, by function, with the tunnel and a real placement? Do the ledger's lookups of paid prefixes delay first tokens? Twenty workers answer both.
+10. What do the changes gain against 0.8.0 on the same twenty workers: near their capacity, with a starved worker or gateway host, and in an overload?
+11. Are 30,000 streams 99% good for five minutes? Does the primary carry the new lookups at that rate, and what do lost machines and a surge cost at the peak? Only the full size has that many links and that load on the ledger.
