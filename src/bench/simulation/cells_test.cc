@@ -179,10 +179,12 @@ TEST_P(CellsSeedTest, LossOfTheFastestWorkerNearCapacityStallsOnlyItsStreams) {
   CheckLossOfTheFastestWorker(/*rate=*/70, /*seed=*/GetParam());
 }
 
-// Admitted requests must be good; only the goodput is a known issue.
+// Admitted requests must be good; only a small loss of goodput is a known
+// issue.
 TEST_P(CellsSeedTest, KnownIssueATenthOfTheWorkersIsCutOffInAnOverload) {
   const double goodput_fraction =
       CheckPartitionOfTheFastestWorker(/*rate=*/70, /*seed=*/GetParam());
+  EXPECT_GE(goodput_fraction, 0.78);
   ExpectKnownIssue([&](int /*seed*/) {
     EXPECT_GE(goodput_fraction, kMinPartitionGoodputFraction);
   });

@@ -47,6 +47,7 @@ void ExpectNoCollapse(Scenario scenario, double overload_factor = 1.2,
       EXPECT_NEAR(lengths.admitted, lengths.offered, 0.1 * lengths.offered);
     };
     if (factor == biased_factor) {
+      EXPECT_NEAR(lengths.admitted, lengths.offered, 0.13 * lengths.offered);
       ExpectKnownIssue(check_lengths);
     } else {
       check_lengths(scenario.seed);
