@@ -29,6 +29,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Load that lengthens its own round trips](design/cohort-feedback.md)
 - [Cohorts: per process, and decode apart from prefill](design/cohort-scheduling.md)
 - [Cold starts, stampedes and releasing memory on expert hosts](design/cold-starts.md)
+- [Gateways remember their latest commit](design/commit-watermark.md)
 - [When a polling thread should sleep](design/contention-detection.md)
 - [Controller failover without disturbing streams](design/controller-failover.md)
 - [Conversations reuse their earlier turns](design/conversations.md)
@@ -42,6 +43,10 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [The spool, and final billing periods](design/delivery-spool.md)
 - [Knowing which tokens were delivered](design/delivery-tracking.md)
 - [Deploying from an inventory](design/deployment.md)
+- [The tasks of an expert batch](design/expert-task-sizes.md)
+- [One policy for moving a stream](design/move-policy.md)
+- [The orchestrator's CPU time](design/orchestrator-cpu-time.md)
+- [An overload that gateways announce](design/overload-signal.md)
 - [One playbook for the fleet](design/playbook.md)
 - [Releasing blocks before their idle timeout](design/early-release.md)
 - [No password in clear text, and a required choice for backups](design/encryption.md)
@@ -55,7 +60,9 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Auditing the promises from outside](design/fault-harness.md)
 - [The run on 247 machines](design/full-size.md)
 - [Gaps over 500 ms](design/long-gaps.md)
+- [Preempting prefill](design/preemption.md)
 - [The figures of release 0.8.0](design/release-figures.md)
+- [Starved gateways](design/starved-gateways.md)
 - [Where the time goes at full size](design/where-the-time-goes.md)
 - [Fairness and CPU time in the gateway](design/gateway-fairness.md)
 - [Goodput per core on one machine](design/goodput-per-core.md)
