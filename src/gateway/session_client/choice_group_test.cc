@@ -40,7 +40,7 @@ class ChoiceGroupTest : public testing::Test, protected Generation::Observer {
   void HandleGenerationFailure(const absl::Status& error) override {
     ADD_FAILURE() << error;
   }
-  void HandleFailover() override {}
+  void HandleFailover() override { ++failover_count_; }
 
   boost::asio::io_context event_loop_;
   FakeFleet fleet_{event_loop_};
@@ -50,6 +50,7 @@ class ChoiceGroupTest : public testing::Test, protected Generation::Observer {
   ChoiceGroup group_;
   std::deque<Generation> generations_;
   int token_count_ = 0;
+  int failover_count_ = 0;
 };
 
 TEST_F(ChoiceGroupTest, OneChoiceComputesThePromptAfterAFailover) {
@@ -66,6 +67,31 @@ TEST_F(ChoiceGroupTest, OneChoiceComputesThePromptAfterAFailover) {
   const FakeOrchestrator& target = second->starts.empty() ? *third : *second;
   EXPECT_EQ(target.starts.size(), kChoiceCount);
   EXPECT_EQ(CountForks(target), kChoiceCount - 1);
+}
+
+TEST_F(ChoiceGroupTest, ChoicesForkFromAnAdoptedMigration) {
+  first_->min_gap_fraction = 2;
+  first_->SetTokenLimit(1);
+  StartChoices();
+  WaitUntil([&] { return token_count_ == kChoiceCount; });
+  const auto generate_late_token = [&](int token_count) {
+    event_loop_.run_for(std::chrono::milliseconds(250));
+    first_->SetTokenLimit(token_count);
+    WaitUntil([&] { return token_count_ == token_count * kChoiceCount; });
+  };
+  generate_late_token(2);
+  const auto second = fleet_.AddOrchestrator();
+  second->SetTokenLimit(0);
+  generate_late_token(3);
+  WaitUntil([&] { return second->session_count() == 1; });
+
+  first_.reset();
+  WaitUntil([&] { return failover_count_ == kChoiceCount; });
+  second->SetTokenLimit(10);
+  WaitUntil([&] { return token_count_ == 10 * kChoiceCount; });
+
+  EXPECT_EQ(second->starts.size(), kChoiceCount);
+  EXPECT_EQ(CountForks(*second), kChoiceCount - 1);
 }
 
 TEST_F(ChoiceGroupTest, MovedChoicesStillWaitForCapacityAndShareOnePrefill) {

@@ -99,6 +99,18 @@ bool Generation::IsOtherChoiceMigrating() const {
          });
 }
 
+bool Generation::CanAdoptMigration() const {
+  return migration_ &&
+         migration_->CanTakeOver(task_.known_tokens.size(), Clock::now());
+}
+
+const Generation* Generation::SelectLeader() const {
+  for (const Generation* other : task_.choices->generations) {
+    if (other->CanAdoptMigration()) return other;
+  }
+  return this;
+}
+
 RoutingRequest Generation::MakeRoutingRequest() const {
   const std::vector<TokenId>& prompt = task_.request->prompt;
   return {.prefix_key = prefix_key_,
@@ -169,7 +181,7 @@ void Generation::StartSession() {
     if (leader == nullptr ||
         (task_.reason == wire::START_REASON_RECOVERY &&
          leader->task_.reason == wire::START_REASON_CHOICE)) {
-      leader = this;
+      leader = needs_prompt ? SelectLeader() : this;
     }
     is_waiting_for_leader_ = needs_prompt && leader != this;
     if (is_waiting_for_leader_) return timer_.reset();
@@ -504,8 +516,12 @@ void Generation::ReplaceSession(SessionMoveCause cause, bool is_stalled) {
   // The logprobs of a prompt come from one session.
   const bool can_keep_session =
       is_stalled && is_admitted_ && !IsScoringPrompt();
-  if (migration_ && migration_->CanTakeOver(Clock::now()))
+  // Fetching the pages is faster than the rest of a migration's replay.
+  if (moved_session_address_.empty() && CanAdoptMigration()) {
+    if (task_.choices != nullptr && task_.choices->leader == nullptr)
+      task_.choices->leader = this;
     return AdoptMigration(can_keep_session);
+  }
   if (migration_ && !migration_->is_stalled_session()) migration_.reset();
   if (can_keep_session && !(migration_ && migration_->has_session())) {
     KeepStalledSession();

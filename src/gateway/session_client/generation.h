@@ -115,6 +115,9 @@ class Generation : private SessionObserver {
       std::span<const std::string> excluded_addresses) const;
   void StartWaitingChoices();
   bool IsOtherChoiceMigrating() const;
+  bool CanAdoptMigration() const;
+  // Returns a choice that can adopt its migration, or else this one.
+  const Generation* SelectLeader() const;
   RoutingRequest MakeRoutingRequest() const;
   OrchestratorLink* SelectLink(const RoutingRequest& request);
   wire::StartSession MakeStartCommand() const;

@@ -48,7 +48,7 @@ class GenerationTest : public testing::Test, protected Generation::Observer {
   }
   void HandleToken(SampledToken token, bool is_last) override {
     tokens_.push_back(token.token);
-    EXPECT_EQ(is_last, tokens_.size() == kMaxTokens);
+    EXPECT_EQ(is_last, std::ssize(tokens_) == request_.max_tokens);
   }
   void HandleGenerationFailure(const absl::Status& error) override {
     failure_ = error;
@@ -61,8 +61,7 @@ class GenerationTest : public testing::Test, protected Generation::Observer {
   prometheus::Registry registry_;
   StreamEvents events_{registry_};
   GenerationOptions options_{.vocabulary_size = 8192, .events = &events_};
-  const GenerationRequest request_{.prompt = {1, 2, 3},
-                                   .max_tokens = kMaxTokens};
+  GenerationRequest request_{.prompt = {1, 2, 3}, .max_tokens = kMaxTokens};
   std::optional<Generation> generation_;
   std::vector<int> admissions_;
   std::vector<TokenId> tokens_;
@@ -682,6 +681,53 @@ TEST_F(MigrationTest, DestructionClosesBothSessions) {
 
   WaitForSessionCount(*first_, 0);
   WaitForSessionCount(*second_, 0);
+}
+
+class LongMigrationTest : public MigrationTest {
+ protected:
+  LongMigrationTest() { request_.max_tokens = 100; }
+
+  // Lets `first_` generate `lag` more tokens than the migration has.
+  void AdvanceSource(int lag) {
+    first_->SetTokenLimit(5 + lag);
+    WaitForTokens(5 + lag);
+  }
+
+  void FinishOnTarget() {
+    ASSERT_TRUE(RunUntil(event_loop_, [&] { return failover_count_ == 1; }));
+    second_->SetTokenLimit(request_.max_tokens);
+    WaitForTokens(request_.max_tokens);
+  }
+};
+
+TEST_F(LongMigrationTest, DrainFetchesThePagesInsteadOfAdoptingIt) {
+  AdvanceSource(/*lag=*/10);
+
+  first_->SetDraining();
+
+  FinishOnTarget();
+  ASSERT_EQ(second_->starts.size(), 2);
+  EXPECT_EQ(second_->starts[1].prefix_source(), first_->GetAddress());
+  EXPECT_EQ(second_->starts[1].known_tokens_size(), 15);
+}
+
+TEST_F(LongMigrationTest, LossAdoptsItAtTheMaxLag) {
+  AdvanceSource(/*lag=*/20);
+
+  first_.reset();
+
+  FinishOnTarget();
+  EXPECT_EQ(second_->starts.size(), 1);
+}
+
+TEST_F(LongMigrationTest, LossReplaysTheStreamAboveTheMaxLag) {
+  AdvanceSource(/*lag=*/21);
+
+  first_.reset();
+
+  FinishOnTarget();
+  ASSERT_EQ(second_->starts.size(), 2);
+  EXPECT_EQ(second_->starts[1].known_tokens_size(), 26);
 }
 
 TEST_F(GenerationTest, FailsAtRecoveryTimeout) {

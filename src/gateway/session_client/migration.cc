@@ -6,6 +6,9 @@ namespace {
 // The first session's tokens in which a migration must gain one. The least gain
 // for which it starts takes 7.
 constexpr int kMaxTokensWithoutGain = 16;
+// An adopted session decodes its lag again, at worst at the pace of a stream.
+// This many tokens take about a second.
+constexpr int kMaxTakeoverLag = 20;
 
 }  // namespace
 
@@ -18,6 +21,7 @@ Migration::Migration(OrchestratorLink& link, wire::StartSession command,
       plan_(plan),
       budget_(&budget),
       has_prefix_source_(!command.prefix_source().empty()),
+      start_token_count_(command.known_tokens_size()),
       session_id_(link.StartSession(std::move(command), request, *this)),
       on_token_(std::move(on_token)) {
   budget.Charge(plan);
@@ -54,9 +58,12 @@ void Migration::RecordLeadingToken(int token_count) {
 }
 
 // A fetch needs the first session's orchestrator.
-bool Migration::CanTakeOver(TimePoint now) const {
+bool Migration::CanTakeOver(int token_count, TimePoint now) const {
+  const int lag =
+      token_count - (position_ ? *position_ + 1 : start_token_count_);
   return has_session() && !is_stalled_session() && !is_fetching() &&
-         link_->IsAvailable(now) && !link_->IsSuspected(now);
+         lag <= kMaxTakeoverLag && link_->IsAvailable(now) &&
+         !link_->IsSuspected(now);
 }
 
 absl::Status Migration::HandleToken(const wire::GeneratedToken& token) {

@@ -42,9 +42,9 @@ class Migration : private SessionObserver {
   // prefill may take any time.
   void RecordLeadingToken(int token_count);
 
-  // Returns whether the session can replace a first one that has stopped,
-  // sooner than a new replay could.
-  bool CanTakeOver(TimePoint now) const;
+  // Returns whether the session can replace a first one that has stopped at
+  // `token_count` tokens, sooner than a new replay could.
+  bool CanTakeOver(int token_count, TimePoint now) const;
 
   SessionMoveCause cause() const { return cause_; }
   bool is_stalled_session() const {
@@ -72,6 +72,7 @@ class Migration : private SessionObserver {
   const MovePlan plan_{};
   MoveBudget* const budget_ = nullptr;  // Null for a stalled session.
   const bool has_prefix_source_ = false;
+  const int start_token_count_ = 0;  // The known tokens in its command.
   bool is_admitted_ = false;
   const uint64_t session_id_;
   const TokenHandler on_token_;
