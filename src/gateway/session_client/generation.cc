@@ -28,6 +28,8 @@ constexpr int kUnpacedMigrationTokenCount = 20;
 constexpr Duration kStoppedSessionLifetime = std::chrono::milliseconds(600);
 // A finished session keeps its KV pages for longer than this.
 constexpr Duration kMaxForkSourceAge = std::chrono::seconds(1);
+// An orchestrator may close the connection of a gateway that pauses this long.
+constexpr Duration kMinDisconnectingPause = std::chrono::seconds(1);
 constexpr const char* kStallMessage =
     "no token was generated within the stall timeout";
 constexpr const char* kFailoverLimitMessage =
@@ -497,13 +499,18 @@ void Generation::ReplaceSession(SessionMoveCause cause, bool is_stalled) {
   if (!is_stalled) link_ = nullptr;
   if (is_finished_) return;
   const size_t position = task_.known_tokens.size();
+  const TimePoint now = Clock::now();
+  const bool is_gateway_at_fault =
+      cause == SessionMoveCause::kDisconnect &&
+      pool_.pause_meter().GetSilence(now - 2 * kMinDisconnectingPause, now) >=
+          kMinDisconnectingPause;
   if (is_admitted_) {
     // Sessions can end so soon after their admission that no check runs.
     if (admission_token_count_ == GetRequestTokenCount() &&
         Clock::now() >= stall_deadline_) {
       return Abandon(kStallMessage);
     }
-    if (!failover_limit_.Allows(cause, position))
+    if (!is_gateway_at_fault && !failover_limit_.Allows(cause, position))
       return Abandon(kFailoverLimitMessage);
     spdlog::debug("failover request_id={} position={}", task_.request_id,
                   position);
@@ -511,7 +518,8 @@ void Generation::ReplaceSession(SessionMoveCause cause, bool is_stalled) {
     recovery_deadline_ = Clock::now() + options_.recovery_timeout;
     RecordMove(cause, source);
   }
-  if (is_admitted_ || cause == SessionMoveCause::kFailure)
+  if ((is_admitted_ && !is_gateway_at_fault) ||
+      cause == SessionMoveCause::kFailure)
     failover_limit_.RecordFailover(cause, position);
   // The logprobs of a prompt come from one session.
   const bool can_keep_session =

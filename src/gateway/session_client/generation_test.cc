@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 #include <span>
+#include <thread>
 
 #include "base/status_testing.h"
 #include "gateway/session_client/fake_fleet_testing.h"
@@ -528,6 +529,24 @@ TEST_F(GenerationTest, FailsAtTheThirdLossAtOnePosition) {
 
   EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "same token"));
   EXPECT_THAT(spare->starts, testing::IsEmpty());
+}
+
+TEST_F(GenerationTest, DisconnectsAfterGatewayPausesAreNoLosses) {
+  StartPartialGeneration();
+  OrchestratorLink* link = fleet_.pool().SelectLink({});
+  for (int pause_count = 1; pause_count <= 3; ++pause_count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1100));
+    first_->CloseConnections();
+    ASSERT_TRUE(RunUntil(event_loop_, [&] {
+      return !failure_.ok() ||
+             (failover_count_ == pause_count && link->session_count() == 1 &&
+              link->load().session_count() == 1);
+    }));
+    ASSERT_OK(failure_);
+  }
+
+  first_->SetTokenLimit(kMaxTokens);
+  WaitForTokens(kMaxTokens);
 }
 
 // `first_` is silent after four tokens, and `second_` has admitted the replay.

@@ -42,7 +42,9 @@ OrchestratorPool::OrchestratorPool(
       probe_timer_(event_loop, kProbeInterval, [this] {
         ProbeSlowLinks();
         overload_detector_.ExpireRefusals();
-      }) {}
+      }) {
+  pause_meter_.Restart(Clock::now());
+}
 
 bool OrchestratorPool::IsLastResort(const OrchestratorLink& link,
                                     TimePoint now) const {
