@@ -7,6 +7,6 @@
 **Fix.** `ReplaceSession()` handles all of them, and makes a running migration the stream's session. That session may repeat known tokens. The stalled one takes the slot, so it can still continue first.
 A migration that is still fetching from the lost orchestrator is dropped. The same case now prefills 3,703 and 0 tokens.
 
-**Cost.** An adopted session first decodes the tokens by which it was behind.
+**Cost.** An adopted session first decodes the tokens by which it was behind, which [needed a limit](lagging-migration-is-adopted.md).
 
 **Tests.** `StallAdoptsItAndKeepsTheStalledSession` and `LossOfSlowSessionAdoptsItAndRepeatsNoToken`. The second replaces a test that required the duplicate session.
