@@ -61,7 +61,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [The run on 247 machines](design/full-size.md)
 - [Gaps over 500 ms](design/long-gaps.md)
 - [Preempting prefill](design/preemption.md)
-- [The figures of release 0.8.0](design/release-figures.md)
+- [The figures of releases 0.8.0 and 0.9.0](design/release-figures.md)
 - [Starved gateways](design/starved-gateways.md)
 - [Where the time goes at full size](design/where-the-time-goes.md)
 - [Fairness and CPU time in the gateway](design/gateway-fairness.md)

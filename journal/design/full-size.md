@@ -180,7 +180,17 @@ The run as a whole was **87.4% good**, without a violation. Three of the six gat
 
 ### Sixteen machines against 0.7.0
 
-[scale.md](../../docs/scale.md#sixteen-machines) has the figures; it took 30 core-hours. The releases had their own gateway, ledger and load hosts, and shared the workers.
+14 four-core Zen 4 workers, two four-core gateway hosts, and a ledger on three more hosts of two cores: 70 cores. Commit 219b76ad alternated with 0.7.0 on the same workers,
+with 35 s of warm-up and a window of 60 s. Steal time changed between runs, and results followed it.
+
+| | 0.8.0 | 0.7.0 |
+|---|---|---|
+| 40 requests/s: good, %; steal time, % | 99.4; 6 | 97.4; 5 |
+| 56 requests/s: good, % | 99.8, **62.8**, **96.4** | 83.4, 59.4, 70.7 |
+| Goodput per core | 154, 100, 145 | 127, 95, 103 |
+| Steal time, % | 2, 12, 3 | 5, 8, 9 |
+
+It took 30 core-hours. The releases had their own gateway, ledger and load hosts, and shared the workers.
 The order was 0.8.0, 0.7.0, and so on. Steal time moved between 2 and 12% from run to run and was not equal for the two, so the 1.4 times of the medians is weak evidence.
 
 ### What stands in the way
@@ -198,3 +208,51 @@ I gave that one back with budget left, to keep a run for the fixes, and did not 
 9. Where does a saturated worker's CPU time go, by function, with the tunnel and a real placement? Do the ledger's lookups of paid prefixes delay first tokens? Twenty workers answer both.
 10. What do the changes gain against 0.8.0 on the same twenty workers: near their capacity, with a starved worker or gateway host, and in an overload?
 11. Are 30,000 streams 99% good for five minutes? Does the primary carry the new lookups at that rate, and what do lost machines and a surge cost at the peak? Only the full size has that many links and that load on the ledger.
+
+### The clusters
+
+Eleven were drawn, and none had Zen 5. Those that began with eight nodes were to grow only if their processors suited the question.
+
+| | Processor | Nodes | Use |
+|---|---|---|---|
+| 1 | Zen 4, 5% of steal time | 28 | Question 9, at 321b17d6 |
+| 2 | Zen 4, 11% | 28 | The variants of [preemption](preemption.md), kernel probes, and the [overload signal](overload-signal.md). The last load has only its shards' summaries |
+| 3 | Zen 3 | 28 | Given back unused |
+| 4 | Zen 4, 12% | 28 | One load of an intermediate build: 57% good at 140 requests/s |
+| 5 to 9 | Three Zen 3, two Zen 4 | 8 | Given back unused, in the hope of Zen 5 |
+| 10 | Zen 4, 11% | 28, then 256 | Three runs for question 10, and question 11. It took about 640 core-hours |
+| 11 | Zen 3 | 28 | Question 10 |
+
+### A saturated worker
+
+Cluster 1 was 99.8% good at 150 requests/s, and saturated at about 185. The kernels had 61% of a worker's cores, the event loops 8%, the tunnel 5 to 8%, and 15% were idle.
+A ledger claim took 15 ms. The late first tokens were requests that waited at one orchestrator after another: 14,800 sessions were refused for 3,900 refused requests.
+An idle VM's round trip did not predict its steal time under load: the worst worker had one of the best.
+
+### 218 workers
+
+[scale.md](../../docs/scale.md#full-size) has the figures of commit 0e2f4804. The idle round trips had a median of about 3.1 ms, and twenty of the same VMs had been 86 to 89% good at a lower load for each worker.
+I ran it nevertheless, for the ledger and the faults, and shortened the window from 300 s because it could not pass.
+
+- **The first load had half of its rate,** and I noticed only at its end, since I watched one shard. Before a load, each shard reads the usage of 400 tenants. Fourteen did so at once,
+  and seven got 503, "the ledger is unavailable", and exited. The cause is not traced; shards that started a second apart had no such error. The shards cannot be merged, so its figures are their summaries and the gateways' counters, without a comparison of tokens.
+- At that half load, 2.4% of the requests still had a gap over 500 ms, nearly all with the cause `network`. So spare workers alone do not pass on such VMs.
+- **The second load** refused 13%. The fastest tenth of the workers had 260 streams each and was 82% busy, while the slowest half had 60 and was 41% busy.
+- The prefill was 625 tokens for each request, against about 580 that were billed: 8% more. 0.8.0 had 31% on its Zen 4 cluster, at another load.
+- Gateways were starved 125 times, and left their shared port 110 times. The host with the most steal time had 23% fewer streams than the median. Only 6 long gaps were a gateway's pauses, but each departure delays connections, whose p99 was 450 ms.
+- The primary used 4.7 of its 8 cores at 1,300 accepts a second, and a claim took 60 ms.
+- One client, on the most starved load host, read 415 tokens, closed at the load's end, and was billed 414. The bill was the same, and not yet final, when I read it again a minute later.
+  That fits an acknowledgement that the reset overtook, which is a known issue; I have no packet trace.
+
+### Against 0.8.0
+
+On twenty workers of cluster 10, at 125 requests/s. The new build was 27926ff0, which still ran prefill under `SCHED_IDLE`. Rows are in the order of the runs.
+
+| Build | Steal time | Good | Queues in a gap, ms | Two workers starved: good | Overload: admitted and good; tokens/s |
+|---|---|---|---|---|---|
+| New | 11% | 86.4% | 19.9 | 86.8% | 95.9%; 30,600 |
+| 0.8.0 | 10% | 79.5% | 25.7 | 71.9% | 88.3%; 29,200 |
+| New | 12% | 89.0% | 19.5 | 87.2% | 93.1%; 22,500 |
+
+Steal time in the overloads was 6, 8 and 12%. The new build had 160 and 560 gaps over 500 ms, in a few bursts with the cause `network`, and 0.8.0 had 3.
+Those may have been the VMs' own episodes, or `SCHED_IDLE`. [Cluster 11](../../docs/scale.md#twenty-workers) repeated the comparison without that policy.

@@ -14,7 +14,7 @@ This is the count of `ComputeRoofline()`, for one output token. A MAC is one int
 | Prefill | 1,000 × 60% uncached / 200 = 3 rows. Each has 24 × (1.753 M + 512 × 700), as its mean position is 700 | 152.0 M MAC |
 | KV reads of decode | 24 layers × 128 bytes × 1,190, the mean position of an output token | 3.65 MB |
 
-The rates are those of one core while all are busy, from `moeserve bench --roofline` in [benchmarks.md](../../docs/benchmarks.md).
+The rates are those of one core while all are busy, from `moeserve bench --roofline` in [release-figures.md](release-figures.md#goodput).
 
 | | Zen 5: 225 GMAC/s, 15.6 GB/s | Zen 3: 51 GMAC/s, 11 GB/s |
 |---|---|---|
@@ -29,6 +29,7 @@ The last row adds 52 kB of calls and replies for each token, at a measured 6 ns 
 
 The limit assumes that weights stay in cache, and counts nothing for norms, softmax, sampling, gateways, the ledger or headroom for bursts. Weights do not stay in cache:
 a token makes 372 calls to experts of 393 kB, so batches of 11 rows read 13 MB for each token. That is another 850 µs on Zen 5, unless it overlaps with the arithmetic.
+A prefill row's mean position is really [about 1,140](orchestrator-cpu-time.md), since long prompts have more rows; that adds 72 µs on Zen 5, which the tables omit.
 The count is 2% too high in that it includes the last layer's experts in prefill. VMs of one processor model differ by up to a factor of two.
 
 ## The least gap
@@ -153,3 +154,68 @@ Commit bf9b4842 on 244 Zen 4 machines, [one run](full-size.md#220-workers-on-a-s
 | The last tenth | | 35% stolen, and 14 streams each, against 251 in the first tenth |
 
 The last workers were again slower VMs. The cluster stopped scaling with a third of its cores idle, because the load itself raised the mean round trip from 3.5 to 4.2 ms. The first tenth of the workers was 79% busy.
+
+## 0.9.0 on 218 busy workers
+
+Commit 0e2f4804 on 1,880 Zen 4 cores, [one run](full-size.md#218-workers) at 1,500 requests/s for 90 s: 29,500 streams, 71% good.
+The limit for these cores takes the [measured](expert-task-sizes.md) 9.0 µs of an expert row's bare instructions, or 175 GMAC/s, and Zen 5's memory rate, for 212 M MAC and 3.65 MB: about 1,450 µs a token.
+
+| | Measured | Limit | Ratio |
+|---|---|---|---|
+| Cores for its 246,400 tokens/s | 1,880 | 357 | **5.3** |
+| Of those, in attention and experts | 758 | 357 | 2.1 |
+| Mean gap, ms | 116 | 71, at the best worker's round trip of 3.0 ms | 1.6 |
+
+| | Median | 90% | Last |
+|---|---|---|---|
+| Workers: a decode call, ms | 4.3 | 5.7 | 10.1 |
+| Workers: steal time | 8% | 26% | 43% |
+| Workers: busy time | 62% | 80% | 87% |
+| Workers: streams | 140 | 252 | 330 |
+
+| A request's phase, ms | Connection | Header | From there to the first token | First gap | Any gap | Terminal event |
+|---|---|---|---|---|---|---|
+| p50; p99 | 14; 453 | 379; 1,229 | 242; 848 | 132; 259 | 111; 243 | 128; 1,270 |
+
+| Workers' core time | Attention | Experts | Messages, in and outside our processes | On disk | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| Percent | 18.4 | 24.9 | 13.9 | 0.0 | 11.1 | 31.7 |
+
+| Part of the mean gap | Network | Experts' queue | Attention's queue | Attention | Experts | The rest |
+|---|---|---|---|---|---|---|
+| ms, of 115.7 | **86.9** | 12.6 | 8.5 | 3.0 | 3.5 | 1.3 |
+
+The last workers were slower VMs, not busier ones. A decode call's time has a correlation of 0.91 with steal time.
+
+| Workers, in the order of their decode calls | Call, ms | Steal time | Busy | Streams | Cores in experts |
+|---|---|---|---|---|---|
+| The first 10% | 3.9 | 1% | 82% | 260 | 2.1 |
+| To 50% | 4.1 | 4% | 71% | 194 | 2.2 |
+| To 90% | 4.7 | 15% | 47% | 74 | 2.0 |
+| The last 10% | 7.1 | 33% | 19% | 5 | 0.9 |
+
+### What each change gains
+
+Each entry has its method and its worse runs.
+
+| Change | Its own gain |
+|---|---|
+| [Adjacent KV pages; cohorts sorted by their pages; larger first tasks](orchestrator-cpu-time.md) | 11 to 12%, 5% and 2 to 4% of decode attention, inside one process. A noisier comparison with 400 tenants showed none for the first two |
+| [Fewer copies in prefill](orchestrator-cpu-time.md) | 9% of an orchestrator's prefill row |
+| [Decode preempts prefill](preemption.md) | 130 µs of a decode layer on VMs |
+| [The event loop borrows a core from prefill](preemption.md) | 57 µs of queues, and nothing measurable in a layer |
+| [Prefill under `SCHED_IDLE`](preemption.md) | 143 µs of a layer; removed, since any job at nice 19 starved it |
+| [Shrinking expert tasks](expert-task-sizes.md) | 41 to 58 µs of a call's queue |
+| [A preferred core for each expert](expert-task-sizes.md) | 7 to 10% of decode time with one layer on a host, and none with 24 |
+| [Evener weight prefetches](expert-task-sizes.md) | 1 to 3% of prefill |
+| [The overload signal](overload-signal.md) | 12 late first tokens instead of 215, in one pair on VMs. It costs 3.7% of the goodput when a worker is cut off in a simulated overload |
+| [Fewer streams on recently starved workers](move-policy.md) | 14 simulated misses instead of 43 when episodes recur, but 27 instead of 21 when they are 10 s apart. The budget for moves has no measured gain |
+| [Merged writes and shedding of a starved gateway](starved-gateways.md) | 98.7% good instead of 62%, with 55% of one of two gateways' CPU time taken, on one machine |
+| [Batched lookups and fewer commits](paid-prefixes.md) | The primary needs 1.09 times the CPU time of 0.8.0, instead of 1.32 |
+
+### What stands in the way
+
+- **The network.** 24 round trips took 87 of the 120 ms, and over 100 on the slower half of the workers. Those then hold few streams, and a third of all cores is idle. Our queues are 21 ms, and [even their best case](preemption.md) is 13.
+- **Abrupt steal time.** At half the load, 2.4% of the requests had a gap over 500 ms. No move is in time once a single pass takes that long.
+- **The kernels are near these processors' limits.** An expert row takes 14.3 µs, and 11.8 with all weights in cache. Attention is bound by KV reads and multipliers. So 1,600 µs a token, a third less, needs less work and not faster code:
+  fewer distinct experts in a batch, or fewer rows. Longer prefill tasks, larger prefill calls and fewer cohorts were tried, and gained no good requests.
