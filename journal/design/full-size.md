@@ -208,10 +208,11 @@ I gave that one back with budget left, to keep a run for the fixes, and did not 
 9. Where does a saturated worker's CPU time go, by function, with the tunnel and a real placement? Do the ledger's lookups of paid prefixes delay first tokens? Twenty workers answer both.
 10. What do the changes gain against 0.8.0 on the same twenty workers: near their capacity, with a starved worker or gateway host, and in an overload?
 11. Are 30,000 streams 99% good for five minutes? Does the primary carry the new lookups at that rate, and what do lost machines and a surge cost at the peak? Only the full size has that many links and that load on the ledger.
+12. Which role causes the new gaps over 500 ms? With gateways and workers of both releases in one small cluster, both see the same episodes.
 
 ### The clusters
 
-Eleven were drawn, and none had Zen 5. Those that began with eight nodes were to grow only if their processors suited the question.
+These eleven took 765 core-hours, and none had Zen 5. Those that began with eight nodes were to grow only if their processors suited the question.
 
 | | Processor | Nodes | Use |
 |---|---|---|---|
@@ -221,7 +222,7 @@ Eleven were drawn, and none had Zen 5. Those that began with eight nodes were to
 | 4 | Zen 4, 12% | 28 | One load of an intermediate build: 57% good at 140 requests/s |
 | 5 to 9 | Three Zen 3, two Zen 4 | 8 | Given back unused, in the hope of Zen 5 |
 | 10 | Zen 4, 11% | 28, then 256 | Three runs for question 10, and question 11. It took about 640 core-hours |
-| 11 | Zen 3 | 28 | Question 10 |
+| 11 | Zen 3, 2 to 7% | 28 | Question 10 |
 
 ### A saturated worker
 
@@ -255,4 +256,5 @@ On twenty workers of cluster 10, at 125 requests/s. The new build was 27926ff0, 
 | New | 12% | 89.0% | 19.5 | 87.2% | 93.1%; 22,500 |
 
 Steal time in the overloads was 6, 8 and 12%. The new build had 160 and 560 gaps over 500 ms, in a few bursts with the cause `network`, and 0.8.0 had 3.
-Those may have been the VMs' own episodes, or `SCHED_IDLE`. [Cluster 11](../../docs/scale.md#twenty-workers) repeated the comparison without that policy.
+Those may have been the VMs' own episodes, or `SCHED_IDLE`. [Cluster 11](../../docs/scale.md#twenty-workers) repeated the comparison without that policy, and the new build again had more in each pair. So it is probably a regression.
+The suspects are the rules that keep a stream from moving, and decode tasks that run nested in a prefill task, which is not repeated meanwhile. The first pass after an abrupt starvation took 520 ms, against 470 to 500 with 0.8.0, so a small slowdown would suffice.
