@@ -212,7 +212,7 @@ I gave that one back with budget left, to keep a run for the fixes, and did not 
 
 ### The clusters
 
-These eleven took 765 core-hours, and none had Zen 5. Those that began with eight nodes were to grow only if their processors suited the question.
+These twelve took 780 core-hours, and none had Zen 5. Those that began with eight nodes were to grow only if their processors suited the question.
 
 | | Processor | Nodes | Use |
 |---|---|---|---|
@@ -223,6 +223,7 @@ These eleven took 765 core-hours, and none had Zen 5. Those that began with eigh
 | 5 to 9 | Three Zen 3, two Zen 4 | 8 | Given back unused, in the hope of Zen 5 |
 | 10 | Zen 4, 11% | 28, then 256 | Three runs for question 10, and question 11. It took about 640 core-hours |
 | 11 | Zen 3, 2 to 7% | 28 | Question 10 |
+| 12 | Zen 4, 14% | 19 | Question 12 |
 
 ### A saturated worker
 
@@ -258,3 +259,6 @@ On twenty workers of cluster 10, at 125 requests/s. The new build was 27926ff0, 
 Steal time in the overloads was 6, 8 and 12%. The new build had 160 and 560 gaps over 500 ms, in a few bursts with the cause `network`, and 0.8.0 had 3.
 Those may have been the VMs' own episodes, or `SCHED_IDLE`. [Cluster 11](../../docs/scale.md#twenty-workers) repeated the comparison without that policy, and the new build again had more in each pair. So it is probably a regression.
 The suspects are the rules that keep a stream from moving, and decode tasks that run nested in a prefill task, which is not repeated meanwhile. The first pass after an abrupt starvation took 520 ms, against 470 to 500 with 0.8.0, so a small slowdown would suffice.
+
+The mixed cluster did not answer question 12. Its network carried only half of the 60 requests/s, and starving each of twelve workers in turn caused one burst of long gaps, on a worker of 0.8.0.
+The new gateway had 9 of those gaps and the old one 5. It also moved 112 streams against 17, without more good requests: 3,702 against 3,808.
