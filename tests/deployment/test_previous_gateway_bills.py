@@ -1,5 +1,6 @@
 """A gateway of the previous release bills by the cache hit, which a late bill must not lower."""
 
+import itertools
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -32,7 +33,11 @@ def test_next_turn_waits_for_the_late_bill_of_a_previous_gateway(start_cluster, 
     def count_requests():
         return len(previous_client.get_json("/v1/requests")["data"])
 
-    def count_cached_tokens(prompt, next_client):
+    prompt_tokens = itertools.count(10)
+
+    def run_conversation(next_client):
+        """Returns the next turn's prompt_tokens_details, or None if it was refused."""
+        prompt = [next(prompt_tokens)] * 200
         request_count = count_requests()
         with ThreadPoolExecutor() as executor:
             first_turn = executor.submit(previous_client.complete, BODY | {"prompt": prompt})
@@ -47,7 +52,10 @@ def test_next_turn_waits_for_the_late_bill_of_a_previous_gateway(start_cluster, 
         if next_turn.result().status == 503:  # On busy cores, the pause becomes an outage.
             wait_for_status(previous_client, SHORT_BODY, 200)
             return None
-        return next_turn.result().parse_json()["usage"]["prompt_tokens_details"]["cached_tokens"]
+        return next_turn.result().parse_json()["usage"]["prompt_tokens_details"]
+
+    def count_cached_tokens(next_client):
+        return wait_until(lambda: run_conversation(next_client), "a served turn")["cached_tokens"]
 
     with subprocess.Popen([PREVIOUS_BINARY, *gateway["command"][1:]]) as process:
         try:
@@ -55,8 +63,8 @@ def test_next_turn_waits_for_the_late_bill_of_a_previous_gateway(start_cluster, 
                 wait_for_health(client)
                 wait_for_status(client, SHORT_BODY, 200)
 
-            cached_counts = [count_cached_tokens([10] * 200, previous_client),
-                             count_cached_tokens([11] * 200, upgraded_client)]
+            cached_counts = [count_cached_tokens(previous_client),
+                             count_cached_tokens(upgraded_client)]
         finally:
             process.kill()
 

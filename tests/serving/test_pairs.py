@@ -143,7 +143,8 @@ def test_mirror_yields_its_memory_to_a_long_prompt(start_cluster):
 def test_a_light_load_uses_no_partner_in_auto_mode(start_pair):
     cluster = start_pair("auto")
 
-    with Load(cluster) as load:
-        load.wait_for_growth(0, "orchestrator_generated_tokens_total", 500)
+    with Load(cluster):
+        wait_until(lambda: fetch_metric(cluster, 0, "orchestrator_generated_tokens_total") >= 500,
+                   "500 tokens")
 
     assert fetch_metric(cluster, 0, "pair_mirrored_bytes_total") == 0
