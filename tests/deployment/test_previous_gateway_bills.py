@@ -30,18 +30,21 @@ def test_next_turn_waits_for_the_late_bill_of_a_previous_gateway(start_cluster, 
     kill_processes([gateway["pid"]])
     wait_until(lambda: not psutil.pid_exists(gateway["pid"]), "the gateway's exit")
 
-    def count_requests():
-        return len(previous_client.get_json("/v1/requests")["data"])
+    def list_request_ids():
+        return {request["id"] for request in previous_client.get_json("/v1/requests")["data"]}
 
     prompt_tokens = itertools.count(10)
 
     def run_conversation(next_client):
-        """Returns the next turn's prompt_tokens_details, or None if it was refused."""
+        """Returns the next turn's prompt_tokens_details, or None if there is no late bill."""
         prompt = [next(prompt_tokens)] * 200
-        request_count = count_requests()
+        wait_for_status(previous_client, SHORT_BODY, 200)
+        request_ids = list_request_ids()
         with ThreadPoolExecutor() as executor:
             first_turn = executor.submit(previous_client.complete, BODY | {"prompt": prompt})
-            wait_until(lambda: count_requests() > request_count, "the accept")
+            wait_until(lambda: first_turn.done() or list_request_ids() - request_ids, "the accept")
+            if first_turn.done():  # Refused, or billed before the pause.
+                return None
             with cluster.freeze_postgres():
                 reply = first_turn.result().parse_json()["choices"][0]["token_ids"]
                 # In text, the last token of a prompt can merge with its reply.
@@ -50,7 +53,6 @@ def test_next_turn_waits_for_the_late_bill_of_a_previous_gateway(start_cluster, 
                 next_turn = executor.submit(next_client.complete, body)
                 time.sleep(1)  # An orchestrator of 0.8.0 waits for 2 s.
         if next_turn.result().status == 503:  # On busy cores, the pause becomes an outage.
-            wait_for_status(previous_client, SHORT_BODY, 200)
             return None
         return next_turn.result().parse_json()["usage"]["prompt_tokens_details"]
 
