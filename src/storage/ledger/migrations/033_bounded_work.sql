@@ -1,0 +1,1 @@
+-- Bounds the work of each statement, whatever the backlog or the number of dead rows.
