@@ -8,6 +8,6 @@
 
 **Cost.** If all other links were interrupted too, a lost orchestrator's streams move when its connection closes, after 1.5 s instead of 0.6 s.
 
-**What remains.** The same case now has no move for a silence. But with TCP's backoff, a fault of 1.1 s closes some connections at their timeout, and 70 of the 170 streams still move for that. The prefill is 8,600 to 10,200 tokens, against 14,900 to 26,400.
+The same case then had no move for a silence. But with TCP's backoff, a fault of 1.1 s closes some connections at their timeout, and 70 of the 170 streams still [moved for that](gateway-fault-counts-as-loss.md).
 
 **Test.** `StaysIfAllLinksWereSilentEvenAfterOneReturns`.

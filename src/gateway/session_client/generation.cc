@@ -28,8 +28,9 @@ constexpr int kUnpacedMigrationTokenCount = 20;
 constexpr Duration kStoppedSessionLifetime = std::chrono::milliseconds(600);
 // A finished session keeps its KV pages for longer than this.
 constexpr Duration kMaxForkSourceAge = std::chrono::seconds(1);
-// An orchestrator may close the connection of a gateway that pauses this long.
-constexpr Duration kMinDisconnectingPause = std::chrono::seconds(1);
+// After a fault of the gateway, its links reconnect up to this far apart.
+constexpr Duration kReattachTimeout = std::chrono::milliseconds(600);
+constexpr Duration kReattachCheckInterval = std::chrono::milliseconds(50);
 constexpr const char* kStallMessage =
     "no token was generated within the stall timeout";
 constexpr const char* kFailoverLimitMessage =
@@ -499,11 +500,8 @@ void Generation::ReplaceSession(SessionMoveCause cause, bool is_stalled) {
   if (!is_stalled) link_ = nullptr;
   if (is_finished_) return;
   const size_t position = task_.known_tokens.size();
-  const TimePoint now = Clock::now();
   const bool is_gateway_at_fault =
-      cause == SessionMoveCause::kDisconnect &&
-      pool_.pause_meter().GetSilence(now - 2 * kMinDisconnectingPause, now) >=
-          kMinDisconnectingPause;
+      cause == SessionMoveCause::kDisconnect && pool_.IsGatewayAtFault(*source);
   if (is_admitted_) {
     // Sessions can end so soon after their admission that no check runs.
     if (admission_token_count_ == GetRequestTokenCount() &&
@@ -536,7 +534,22 @@ void Generation::ReplaceSession(SessionMoveCause cause, bool is_stalled) {
   } else if (is_stalled) {
     std::exchange(link_, nullptr)->CloseSession(session_id_);
   }
+  // An orchestrator detaches only the sessions that have finished their
+  // prefill.
+  if (is_gateway_at_fault && is_admitted_ && position > admission_position_)
+    return WaitForDetachedSession(kReattachTimeout);
   StartSession();
+}
+
+// The first link to reconnect would otherwise replay the streams of all others.
+void Generation::WaitForDetachedSession(Duration timeout) {
+  if (timeout <= Duration::zero() || Clock::now() >= GetRecoveryDeadline() ||
+      pool_.FindDetachedSession(task_.request_id, task_.known_tokens.size())) {
+    return StartSession();
+  }
+  if (pool_.HasAvailableLink()) timeout -= kReattachCheckInterval;
+  Schedule(kReattachCheckInterval,
+           [this, timeout] { WaitForDetachedSession(timeout); });
 }
 
 // A paused machine usually continues before a replay would. At the limit of

@@ -132,6 +132,9 @@ class Generation : private SessionObserver {
   void RecordMove(SessionMoveCause cause, const OrchestratorLink* source);
   // With `is_stalled`, the session stays open in case it continues first.
   void ReplaceSession(SessionMoveCause cause, bool is_stalled = false);
+  // Starts the next session once an orchestrator reports the detached one, or
+  // links have been available for `timeout`.
+  void WaitForDetachedSession(Duration timeout);
   int CountBilledPages(int billed_token_count) const;
   void CloseSession();
   // Closes the sessions, and reports the failure in a later event.

@@ -549,6 +549,46 @@ TEST_F(GenerationTest, DisconnectsAfterGatewayPausesAreNoLosses) {
   WaitForTokens(kMaxTokens);
 }
 
+TEST_F(GenerationTest, DisconnectsAfterASilenceOfAllLinksAreNoLosses) {
+  first_->sends_routing_reports = true;
+  StartPartialGeneration();
+  OrchestratorLink* link = fleet_.pool().SelectLink({});
+  for (int fault_count = 1; fault_count <= 3; ++fault_count) {
+    link->CheckResponsiveness(std::chrono::hours(1));
+    link->GetConnection()->Close(absl::DeadlineExceededError("silence"));
+    ASSERT_TRUE(RunUntil(event_loop_, [&] {
+      return !failure_.ok() ||
+             (failover_count_ == fault_count && link->session_count() == 1 &&
+              link->load().session_count() == 1);
+    }));
+    ASSERT_OK(failure_);
+  }
+
+  first_->SetTokenLimit(kMaxTokens);
+  WaitForTokens(kMaxTokens);
+}
+
+TEST_F(GenerationTest, WaitsForItsDetachedSessionAfterASilenceOfAllLinks) {
+  first_->sends_routing_reports = true;
+  OrchestratorLink* link = fleet_.pool().SelectLink({});
+  StartPartialGeneration();
+  const auto second = fleet_.AddOrchestrator();
+  OrchestratorLink* other_link =
+      fleet_.pool().SelectLink({}, {&link->address(), 1});
+  link->CheckResponsiveness(std::chrono::hours(1));
+  other_link->CheckResponsiveness(std::chrono::hours(1));
+
+  link->GetConnection()->Close(absl::DeadlineExceededError("silence"));
+  ASSERT_TRUE(RunUntil(event_loop_, [&] {
+    return failover_count_ == 1 && link->IsAvailable(Clock::now());
+  }));
+  first_->SendDetachedSession("id", /*token_count=*/4);
+  first_->SetTokenLimit(kMaxTokens);
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_THAT(second->starts, testing::IsEmpty());
+}
+
 // `first_` is silent after four tokens, and `second_` has admitted the replay.
 class StalledSessionTest : public GenerationTest {
  protected:

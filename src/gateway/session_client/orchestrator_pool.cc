@@ -18,6 +18,8 @@ constexpr size_t kEvictionBatchCount = 30;
 // When all expert hosts fail or return, orchestrators notice it at different
 // times, up to a reconnection delay apart. No session should move then.
 constexpr Duration kIsolationEvictionDelay = std::chrono::milliseconds(700);
+// An orchestrator may close the connection of a gateway that pauses this long.
+constexpr Duration kMinDisconnectingPause = std::chrono::seconds(1);
 
 bool IsEligible(const OrchestratorLink& link,
                 std::span<const std::string> excluded_addresses,
@@ -258,11 +260,11 @@ bool OrchestratorPool::HasFreeMemory(
   });
 }
 
-OrchestratorLink* OrchestratorPool::TakeDetachedSession(
-    const std::string& request_id, int position) {
+OrchestratorLink* OrchestratorPool::FindDetachedSession(
+    const std::string& request_id, int position) const {
   OrchestratorLink* best_link = nullptr;
   int max_token_count = -1;
-  for (auto& [address, entry] : entries_) {
+  for (const auto& [address, entry] : entries_) {
     const std::optional<int> token_count =
         entry.link->FindDetachedSession(request_id, position);
     if (token_count && *token_count > max_token_count &&
@@ -271,8 +273,29 @@ OrchestratorLink* OrchestratorPool::TakeDetachedSession(
       max_token_count = *token_count;
     }
   }
-  if (best_link != nullptr) best_link->RemoveDetachedSession(request_id);
   return best_link;
+}
+
+OrchestratorLink* OrchestratorPool::TakeDetachedSession(
+    const std::string& request_id, int position) {
+  OrchestratorLink* link = FindDetachedSession(request_id, position);
+  if (link != nullptr) link->RemoveDetachedSession(request_id);
+  return link;
+}
+
+bool OrchestratorPool::HasOtherLinkWorked(
+    const OrchestratorLink& silent_link) const {
+  return HasLink([&, now = Clock::now()](const OrchestratorLink& other) {
+    return IsHealthy(other, now) && other.HasWorkedDuringSilenceOf(silent_link);
+  });
+}
+
+// A crash closes the connection without a silence.
+bool OrchestratorPool::IsGatewayAtFault(const OrchestratorLink& link) const {
+  const TimePoint now = Clock::now();
+  return pause_meter_.GetSilence(now - 2 * kMinDisconnectingPause, now) >=
+             kMinDisconnectingPause ||
+         (link.IsSilent() && !HasOtherLinkWorked(link));
 }
 
 // Without new requests there are no probes, so that experts can scale to zero.
@@ -358,12 +381,8 @@ TimePoint OrchestratorPool::GetMinRecoveryDeadline(Duration timeout) const {
 
 void OrchestratorPool::MoveSessions(Entry& entry, bool has_healthy_link) {
   OrchestratorLink& link = *entry.link;
-  if (has_healthy_link && link.IsSilent()) {
-    link.HandleSilence(/*is_peer_at_fault=*/HasLink(
-        [&, now = Clock::now()](const OrchestratorLink& other) {
-          return IsHealthy(other, now) && other.HasWorkedDuringSilenceOf(link);
-        }));
-  }
+  if (has_healthy_link && link.IsSilent())
+    link.HandleSilence(/*is_peer_at_fault=*/HasOtherLinkWorked(link));
   link.ReportStarvation();
   entry.isolation_time = link.is_isolated() && has_healthy_link
                              ? entry.isolation_time + kMaintenanceInterval

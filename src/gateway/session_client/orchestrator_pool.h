@@ -79,10 +79,16 @@ class OrchestratorPool {
                      std::span<const std::string> excluded_addresses) const;
 
   // Returns the available link whose orchestrator has the longest detached
-  // session of the request, or null if none reaches `position`. Each session is
-  // returned once.
+  // session of the request, or null if none reaches `position`.
+  OrchestratorLink* FindDetachedSession(const std::string& request_id,
+                                        int position) const;
+  // The same, but each session is returned once.
   OrchestratorLink* TakeDetachedSession(const std::string& request_id,
                                         int position);
+
+  // Returns whether a pause of this gateway, or a fault of its own network, may
+  // be why the connection of `link` has just closed.
+  bool IsGatewayAtFault(const OrchestratorLink& link) const;
 
   // Returns the time before which no recovery may fail, because no orchestrator
   // reaches an expert host or because that ended less than `timeout` ago.
@@ -134,6 +140,7 @@ class OrchestratorPool {
                         const RoutingRequest& request, TimePoint now) const;
   bool CanTakeMoreLoad(const OrchestratorLink& link, TimePoint now) const;
   bool HasLink(LinkPredicate predicate) const;
+  bool HasOtherLinkWorked(const OrchestratorLink& silent_link) const;
   void AddMember(const std::string& address);
   void MaintainLinks();
   void UpdatePaces();
