@@ -7,8 +7,6 @@
 namespace moeserve {
 namespace {
 
-using google::protobuf::FieldDescriptor;
-
 constexpr double kLostControllerSeconds = 2;
 
 void AddNode(const NodeRecord& node, TimePoint now,
@@ -29,7 +27,6 @@ void AddNode(const NodeRecord& node, TimePoint now,
   }
   if (node.HasRole(wire::ROLE_GATEWAY)) {
     *entry.mutable_gateway() = heartbeat.gateway();
-    entry.mutable_gateway()->clear_tenants();
   } else if (node.HasRole(wire::ROLE_ORCHESTRATOR)) {
     *entry.mutable_orchestrator() = heartbeat.orchestrator();
   } else {
@@ -45,11 +42,15 @@ void AddNode(const NodeRecord& node, TimePoint now,
 void AddLostControllers(const Membership& membership,
                         wire::ClusterStatus& status) {
   std::map<std::string, std::vector<double>> stale_seconds;  // By address.
+  std::map<std::string, std::string> machines;
   size_t node_count = 0;
   for (const auto& [address, node] : membership.nodes()) {
     if (!node.is_connected) continue;
     ++node_count;
     for (const auto& controller : node.heartbeat.lost_controllers()) {
+      if (!controller.machine().empty()) {
+        machines[controller.address()] = controller.machine();
+      }
       if (controller.stale_seconds() >= kLostControllerSeconds) {
         stale_seconds[controller.address()].push_back(
             controller.stale_seconds());
@@ -60,13 +61,16 @@ void AddLostControllers(const Membership& membership,
     if (2 * values.size() <= node_count) continue;
     wire::LostController& entry = *status.add_lost_controllers();
     entry.set_address(address);
+    entry.set_machine(machines[address]);
     entry.set_stale_seconds(std::ranges::max(values));
   }
 }
 
 // Takes each controller from the gateway that has run longest, because that has
 // seen the most restarts. Requires AddLostControllers().
-void AddControllers(const Membership& membership, wire::ClusterStatus& status) {
+void AddControllers(const Membership& membership,
+                    const wire::ConnectedController* own_entry,
+                    wire::ClusterStatus& status) {
   std::vector<const wire::Heartbeat*> heartbeats;
   for (const auto& [address, node] : membership.nodes()) {
     if (node.IsConnectedAs(wire::ROLE_GATEWAY)) {
@@ -83,6 +87,13 @@ void AddControllers(const Membership& membership, wire::ClusterStatus& status) {
   for (const wire::LostController& controller : status.lost_controllers()) {
     controllers.erase(controller.address());
   }
+  const auto is_own_entry = [own_entry](const auto& entry) {
+    return entry.second->identity().process_id() ==
+           own_entry->identity().process_id();
+  };
+  if (own_entry != nullptr && std::ranges::none_of(controllers, is_own_entry)) {
+    controllers[own_entry->address()] = own_entry;
+  }
   for (const auto& [address, controller] : controllers) {
     wire::NodeStatus& entry = *status.add_controllers();
     entry.set_address(address);
@@ -96,29 +107,6 @@ void AddControllers(const Membership& membership, wire::ClusterStatus& status) {
       entry.set_restart_age_seconds(controller->restart_age_seconds());
     }
   }
-}
-
-void AddTenants(const Membership& membership, wire::ClusterStatus& status) {
-  std::map<std::string, wire::TenantReport> tenants;
-  for (const auto& [address, node] : membership.nodes()) {
-    for (const auto& report : node.heartbeat.gateway().tenants()) {
-      wire::TenantReport& sum = tenants[report.name()];
-      const uint64_t stream_count =
-          sum.stream_count() + (node.is_connected ? report.stream_count() : 0);
-      const auto& reflection = *wire::TenantReport::GetReflection();
-      const auto& descriptor = *wire::TenantReport::descriptor();
-      for (int index = 0; index < descriptor.field_count(); ++index) {
-        const FieldDescriptor* field = descriptor.field(index);
-        if (field->cpp_type() != FieldDescriptor::CPPTYPE_UINT64) continue;
-        reflection.SetUInt64(&sum, field,
-                             reflection.GetUInt64(sum, field) +
-                                 reflection.GetUInt64(report, field));
-      }
-      sum.set_name(report.name());
-      sum.set_stream_count(stream_count);
-    }
-  }
-  for (auto& [name, sum] : tenants) *status.add_tenants() = std::move(sum);
 }
 
 void AddLayers(const ControlPlane& control_plane, wire::ClusterStatus& status) {
@@ -196,8 +184,9 @@ std::string GetStateName(wire::MemberState state) {
   return state == wire::MEMBER_STATE_DRAINING ? "draining" : "unreachable";
 }
 
-wire::ClusterStatus MakeClusterStatus(const ControlPlane& control_plane,
-                                      TimePoint now) {
+wire::ClusterStatus MakeClusterStatus(
+    const ControlPlane& control_plane, TimePoint now,
+    const wire::ConnectedController* own_entry) {
   const BlockLayout& layout = control_plane.layout();
   wire::ClusterStatus status;
   status.mutable_controller()->set_is_leader(control_plane.is_leader());
@@ -214,8 +203,10 @@ wire::ClusterStatus MakeClusterStatus(const ControlPlane& control_plane,
     AddNode(node, now, status);
   }
   AddLostControllers(control_plane.membership(), status);
-  AddControllers(control_plane.membership(), status);
-  AddTenants(control_plane.membership(), status);
+  AddControllers(control_plane.membership(), own_entry, status);
+  for (const auto& [name, sum] : control_plane.membership().tenants().sums()) {
+    *status.add_tenants() = sum;
+  }
   AddLayers(control_plane, status);
   for (int layer = 0; layer < layout.layer_count; ++layer) {
     AddBlocks(control_plane, layer, status);

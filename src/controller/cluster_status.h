@@ -12,9 +12,11 @@ namespace moeserve {
 std::string GetRoleName(wire::Role role);
 std::string GetStateName(wire::MemberState state);
 
-// Fills all fields except `model` and `controller.address`.
-wire::ClusterStatus MakeClusterStatus(const ControlPlane& control_plane,
-                                      TimePoint now);
+// Fills all fields except `model` and `controller.address`. Lists `own_entry`
+// among the controllers until a gateway has reported that process.
+wire::ClusterStatus MakeClusterStatus(
+    const ControlPlane& control_plane, TimePoint now,
+    const wire::ConnectedController* own_entry = nullptr);
 
 }  // namespace moeserve
 

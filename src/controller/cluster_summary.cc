@@ -131,6 +131,7 @@ wire::ClusterSummary MakeClusterSummary(const wire::ClusterStatus& status,
     wire::NodeSummary& entry = *summary.add_nodes();
     entry.set_address(controller.address());
     entry.set_role("controller");
+    entry.set_machine(controller.machine());
     entry.set_state("unreachable");
     entry.set_stale_seconds(RoundToHundredths(controller.stale_seconds()));
   }

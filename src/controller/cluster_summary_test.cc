@@ -88,6 +88,42 @@ TEST_F(ClusterSummaryTest, SumsRecentRatesOverGateways) {
   EXPECT_EQ(summary.tenants_size(), 0);
 }
 
+TEST_F(ClusterSummaryTest, KeepsTheTenantsThatAHeartbeatOmits) {
+  const auto report_tenant = [](wire::GatewayReport& gateway, const char* name,
+                                int accepted_count) {
+    gateway.clear_tenants();
+    wire::TenantReport& tenant = *gateway.add_tenants();
+    tenant.set_name(name);
+    tenant.set_accepted_requests_total(accepted_count);
+    tenant.set_stream_count(1);
+  };
+  const auto& sums = control_plane_.membership().tenants().sums();
+  wire::GatewayReport& first = StartGateway("first");
+  report_tenant(StartGateway("second"), "early", 100);
+  report_tenant(first, "early", 1000);
+  first.set_has_more_tenants(true);
+  AdvanceSeconds(1);
+  report_tenant(first, "late", 2000);  // Also older than this controller.
+  first.set_has_more_tenants(false);
+  EXPECT_EQ(AdvanceSeconds(1).tenants(1).accepted_per_second(), 0);
+  report_tenant(first, "late", 2006);
+  AdvanceSeconds(1);
+  first.clear_tenants();
+
+  const wire::ClusterSummary summary = AdvanceSeconds(1);
+
+  EXPECT_EQ(summary.tenants(0).stream_count(), 2);
+  EXPECT_EQ(summary.tenants(1).accepted_per_second(), 2);
+  EXPECT_EQ(sums.at("early").accepted_requests_total(), 1100);
+  KillNode("first:7001");
+  EXPECT_EQ(sums.at("early").accepted_requests_total(), 1100);
+  EXPECT_EQ(sums.at("early").stream_count(), 1);
+  StartGateway("first");
+  AdvanceSeconds(1);
+  EXPECT_EQ(sums.at("early").accepted_requests_total(), 100);
+  EXPECT_FALSE(sums.contains("late"));
+}
+
 TEST_F(ClusterSummaryTest, OmitsTheCountersOfDeadProcesses) {
   for (const char* machine : {"killed", "restarted"}) {
     wire::GatewayReport& gateway = StartGateway(machine);

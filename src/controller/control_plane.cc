@@ -89,7 +89,11 @@ absl::Status ControlPlane::HandleTable(const std::string& address,
     return absl::OkStatus();
   }
   for (const wire::Member& member : table.members()) {
-    membership_.AdoptMember(member, now);
+    const auto age = table.heartbeat_age_seconds().find(member.address());
+    membership_.AdoptMember(member, now,
+                            age == table.heartbeat_age_seconds().end()
+                                ? Duration()
+                                : FromSeconds(age->second));
   }
   // A gateway's table has current members, but possibly an old placement.
   if (membership_.FindNode(address)->HasRole(wire::ROLE_ORCHESTRATOR)) {
@@ -122,7 +126,7 @@ std::vector<OutgoingMessage> ControlPlane::Update(TimePoint now,
       *messages.back().message.mutable_directive() = std::move(directive);
     }
     RefreshTable();
-    SendTables(messages);
+    SendTables(now, messages);
     CompleteDrains(messages);
     if (may_manage_workers) CordonNodes(now, messages);
   }
@@ -207,7 +211,8 @@ void ControlPlane::RefreshTable() {
   table_ = std::move(table);
 }
 
-void ControlPlane::SendTables(std::vector<OutgoingMessage>& messages) {
+void ControlPlane::SendTables(TimePoint now,
+                              std::vector<OutgoingMessage>& messages) {
   OutgoingMessage& outgoing = messages.emplace_back();
   for (auto& [address, link] : links_) {
     const NodeRecord& node = *membership_.FindNode(address);
@@ -219,7 +224,15 @@ void ControlPlane::SendTables(std::vector<OutgoingMessage>& messages) {
       outgoing.addresses.push_back(address);
     }
   }
-  if (!outgoing.addresses.empty()) *outgoing.message.mutable_table() = table_;
+  if (outgoing.addresses.empty()) return;
+  wire::ClusterTable& table = *outgoing.message.mutable_table();
+  table = table_;
+  for (const auto& [address, node] : membership_.nodes()) {
+    if (node.member.state() == wire::MEMBER_STATE_UNREACHABLE) {
+      (*table.mutable_heartbeat_age_seconds())[address] =
+          ToSeconds(now - node.heartbeat_time);
+    }
+  }
 }
 
 void ControlPlane::CordonNodes(TimePoint now,

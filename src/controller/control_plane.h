@@ -77,7 +77,7 @@ class ControlPlane {
   void ConfirmMembers(TimePoint now);
   void RequestTables(TimePoint now, std::vector<OutgoingMessage>& messages);
   void RefreshTable();
-  void SendTables(std::vector<OutgoingMessage>& messages);
+  void SendTables(TimePoint now, std::vector<OutgoingMessage>& messages);
   void CompleteDrains(std::vector<OutgoingMessage>& messages) const;
   void CordonNodes(TimePoint now, std::vector<OutgoingMessage>& messages) const;
 

@@ -162,7 +162,11 @@ void ControllerServer::SendStatus(Connection& connection,
   const bool is_summary = request.view() == wire::STATUS_VIEW_SUMMARY;
   CachedJson& cache = is_summary ? summary_json_ : status_json_;
   if (const TimePoint now = Clock::now(); now >= cache.expiry_time) {
-    wire::ClusterStatus status = MakeClusterStatus(control_plane_, now);
+    wire::ConnectedController own_entry;
+    own_entry.set_address(address_);
+    *own_entry.mutable_identity() = identity_;
+    wire::ClusterStatus status =
+        MakeClusterStatus(control_plane_, now, &own_entry);
     status.set_model(options_.model_name);
     status.mutable_controller()->set_address(address_);
     if (auto ledger = ledger_watcher_.GetStatus()) {

@@ -129,6 +129,11 @@ void Membership::RecordHeartbeat(const wire::Heartbeat& heartbeat,
   }
   node.member = heartbeat.member();
   node.heartbeat = heartbeat;
+  tenants_.RecordHeartbeat(heartbeat);
+  if (heartbeat.has_gateway()) {
+    node.heartbeat.mutable_gateway()->clear_tenants();
+    node.heartbeat.mutable_gateway()->clear_has_more_tenants();
+  }
   node.heartbeat_time = now;
   node.is_connected = true;
 }
@@ -139,12 +144,14 @@ void Membership::RecordDisconnect(const std::string& address, TimePoint now) {
   node->second.is_connected = false;
   node->second.unreachable_time = now + kReconnectTimeout;
   node->second.rates = {};
+  tenants_.RecordDisconnect(address);
 }
 
-void Membership::AdoptMember(const wire::Member& member, TimePoint now) {
+void Membership::AdoptMember(const wire::Member& member, TimePoint now,
+                             Duration heartbeat_age) {
   nodes_.try_emplace(member.address(),
                      NodeRecord{.member = member,
-                                .heartbeat_time = now,
+                                .heartbeat_time = now - heartbeat_age,
                                 .unreachable_time = now + kAdoptionTimeout});
 }
 
@@ -160,6 +167,7 @@ void Membership::ExpireNodes(TimePoint now) {
     if (!node.is_connected && now >= node.unreachable_time) {
       if (node.member.state() == wire::MEMBER_STATE_DRAINING ||
           now >= node.unreachable_time + kRemovalDelay) {
+        tenants_.RemoveGateway(entry->first);
         entry = nodes_.erase(entry);
         continue;
       }

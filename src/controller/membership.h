@@ -7,6 +7,7 @@
 
 #include "absl/status/status.h"
 #include "base/clock.h"
+#include "controller/tenant_counters.h"
 #include "protocol/cluster/cluster.pb.h"
 
 namespace moeserve {
@@ -34,8 +35,9 @@ struct NodeRecord {
     return is_connected && HasRole(role);
   }
 
-  wire::Member member;        // As the table lists it.
-  wire::Heartbeat heartbeat;  // The last; empty if known only from a table.
+  wire::Member member;  // As the table lists it.
+  // The last, without GatewayReport.tenants. Empty if known only from a table.
+  wire::Heartbeat heartbeat;
   TimePoint heartbeat_time;
   // How long it waited to be read, as during a pause of this process.
   Duration heartbeat_delay{};
@@ -57,7 +59,8 @@ class Membership {
 
   // Adds a member of another controller's table, unless it is known. It keeps
   // its state for long enough to connect.
-  void AdoptMember(const wire::Member& member, TimePoint now);
+  void AdoptMember(const wire::Member& member, TimePoint now,
+                   Duration heartbeat_age = {});
 
   // Another process reaches the member, so its failure counts from `now`.
   void ConfirmMember(const std::string& address, TimePoint now);
@@ -68,9 +71,11 @@ class Membership {
 
   const NodeRecord* FindNode(const std::string& address) const;
   const std::map<std::string, NodeRecord>& nodes() const { return nodes_; }
+  const TenantCounters& tenants() const { return tenants_; }
 
  private:
   std::map<std::string, NodeRecord> nodes_;
+  TenantCounters tenants_;
 };
 
 }  // namespace moeserve

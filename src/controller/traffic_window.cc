@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <string_view>
-#include <unordered_map>
 #include <utility>
 
 namespace moeserve {
@@ -118,7 +116,7 @@ std::vector<TrafficWindow::Interval> TrafficWindow::ListIntervals() const {
     const wire::Heartbeat& start = snapshots.window_start;
     if (!IsSameProcess(node, start) || !node->is_connected) continue;
     intervals.push_back(
-        {start.gateway(), node->heartbeat.gateway(),
+        {start, node->heartbeat,
          std::max(kMinWindowSeconds,
                   node->heartbeat.uptime_seconds() - start.uptime_seconds())});
   }
@@ -129,7 +127,10 @@ wire::TrafficSummary TrafficWindow::SummarizeTraffic() const {
   using Report = wire::GatewayReport;
   wire::TrafficSummary sum;
   double late_first_token_count = 0;
-  for (const auto& [start, end, seconds] : ListIntervals()) {
+  for (const Interval& interval : ListIntervals()) {
+    const Report& start = interval.start.gateway();
+    const Report& end = interval.end.gateway();
+    const double seconds = interval.seconds;
     const auto get_rate = MakeRateGetter(start, end, seconds);
     AddRequestRates(start, end, seconds, sum);
     AddVerdictRates(start.verdicts(), end.verdicts(), seconds, sum);
@@ -161,19 +162,20 @@ wire::TrafficSummary TrafficWindow::SummarizeTraffic() const {
 
 std::vector<wire::TenantSummary> TrafficWindow::SummarizeTenants() const {
   using Report = wire::TenantReport;
-  std::map<std::string_view, wire::TenantSummary> sums;
-  for (const Interval& interval : ListIntervals()) {
-    std::unordered_map<std::string_view, const Report*> starts;
-    for (const Report& start : interval.start.tenants()) {
-      starts[start.name()] = &start;
+  std::map<std::string, wire::TenantSummary> sums;
+  for (const auto& [name, total] : membership_.tenants().sums()) {
+    if (total.stream_count() > 0) {
+      sums[name].set_stream_count(total.stream_count());
     }
-    for (const Report& end : interval.end.tenants()) {
-      const Report& start =
-          *starts.try_emplace(end.name(), &Report::default_instance())
-               .first->second;
-      const auto get_rate = MakeRateGetter(start, end, interval.seconds);
-      wire::TenantSummary& sum = sums[end.name()];
-      AddRequestRates(start, end, interval.seconds, sum);
+  }
+  const Report& zero = Report::default_instance();
+  for (const Interval& interval : ListIntervals()) {
+    for (const auto& [name, increase] :
+         membership_.tenants().SumIncreases(interval.start.member().address(),
+                                            interval.start.uptime_seconds())) {
+      const auto get_rate = MakeRateGetter(zero, increase, interval.seconds);
+      wire::TenantSummary& sum = sums[name];
+      AddRequestRates(zero, increase, interval.seconds, sum);
       sum.set_expert_calls_per_second(sum.expert_calls_per_second() +
                                       get_rate(&Report::expert_calls_total));
     }
@@ -181,7 +183,7 @@ std::vector<wire::TenantSummary> TrafficWindow::SummarizeTenants() const {
   std::vector<wire::TenantSummary> tenants;
   for (auto& [name, sum] : sums) {
     if (sum.ByteSizeLong() == 0) continue;  // All fields are zero.
-    sum.set_name(std::string(name));
+    sum.set_name(name);
     tenants.push_back(std::move(sum));
   }
   return tenants;

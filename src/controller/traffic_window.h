@@ -33,10 +33,10 @@ class TrafficWindow {
     wire::Heartbeat next_window_start;
   };
 
-  // One gateway's reports at both ends of its window.
+  // One gateway's heartbeats at both ends of its window.
   struct Interval {
-    const wire::GatewayReport& start;
-    const wire::GatewayReport& end;
+    const wire::Heartbeat& start;
+    const wire::Heartbeat& end;
     double seconds;
   };
 

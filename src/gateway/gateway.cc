@@ -235,6 +235,11 @@ absl::Status Gateway::StartListening() {
                 metrics_.FillReport(*heartbeat.mutable_gateway());
                 orchestrators_.FillReport(*heartbeat.mutable_gateway());
               },
+          .add_changes =
+              [this](uint64_t version, wire::Heartbeat& heartbeat) {
+                return metrics_.tenants().AddChanges(
+                    version, *heartbeat.mutable_gateway());
+              },
           .on_table = [this](const auto& table) { HandleTable(*table); }});
   spdlog::info("listening on {}://{}", tls_context ? "https" : "http",
                address_);

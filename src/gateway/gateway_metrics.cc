@@ -75,10 +75,9 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
   add_verdict(RequestVerdict::kFailed, "failed");
 }
 
-wire::TenantReport& GatewayMetrics::GetTenantReport(const Tenant& tenant) {
-  const auto [entry, is_new] = tenants_.try_emplace(tenant.id);
-  if (is_new) entry->second.set_name(tenant.name);
-  return entry->second;
+void GatewayMetrics::AddStreams(wire::TenantReport& tenant, int stream_count) {
+  tenant.set_stream_count(tenant.stream_count() + stream_count);
+  tenants_.MarkChanged(tenant);
 }
 
 void GatewayMetrics::RecordRefusal(wire::TenantReport& tenant,
@@ -92,16 +91,19 @@ void GatewayMetrics::RecordRefusal(wire::TenantReport& tenant,
   } else {
     invalid_requests_.Increment();
   }
+  tenants_.MarkChanged(tenant);
 }
 
 void GatewayMetrics::RecordDenial(wire::TenantReport& tenant) {
   ++denied_request_count_;
   tenant.set_denied_requests_total(tenant.denied_requests_total() + 1);
+  tenants_.MarkChanged(tenant);
 }
 
 void GatewayMetrics::RecordAcceptance(wire::TenantReport& tenant) {
   accepted_requests.Increment();
   tenant.set_accepted_requests_total(tenant.accepted_requests_total() + 1);
+  tenants_.MarkChanged(tenant);
 }
 
 void GatewayMetrics::RecordSettlement(wire::TenantReport& tenant,
@@ -112,6 +114,7 @@ void GatewayMetrics::RecordSettlement(wire::TenantReport& tenant,
                                      token_count);
   tenant.set_expert_calls_total(tenant.expert_calls_total() +
                                 expert_call_count);
+  tenants_.MarkChanged(tenant);
   outcomes_.at(status)->Increment();
   request_seconds.Observe(ToSeconds(request_duration));
 }
@@ -135,7 +138,6 @@ void GatewayMetrics::FillReport(wire::GatewayReport& report) const {
   verdicts.set_late_gaps_total(
       verdicts_.at(RequestVerdict::kLateGaps)->Value());
   verdicts.set_failed_total(verdicts_.at(RequestVerdict::kFailed)->Value());
-  for (const auto& [id, tenant] : tenants_) *report.add_tenants() = tenant;
 }
 
 }  // namespace moeserve

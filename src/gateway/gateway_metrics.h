@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "gateway/request_latency.h"
 #include "gateway/session_client/stream_events.h"
+#include "gateway/tenant_reports.h"
 #include "net/node/metrics.h"
 #include "protocol/cluster/cluster.pb.h"
 #include "storage/ledger/request_record.h"
@@ -18,7 +19,12 @@ class GatewayMetrics {
   explicit GatewayMetrics(prometheus::Registry& registry);
 
   // The reference stays valid.
-  wire::TenantReport& GetTenantReport(const Tenant& tenant);
+  wire::TenantReport& GetTenantReport(const Tenant& tenant) {
+    return tenants_.GetReport(tenant.name);
+  }
+  const TenantReports& tenants() const { return tenants_; }
+
+  void AddStreams(wire::TenantReport& tenant, int stream_count);
 
   // Counts a request that was not accepted, by the status of its response.
   void RecordRefusal(wire::TenantReport& tenant, int http_status);
@@ -33,6 +39,7 @@ class GatewayMetrics {
     verdicts_.at(verdict)->Increment();
   }
 
+  // Fills all fields except the tenants.
   void FillReport(wire::GatewayReport& report) const;
 
   prometheus::Gauge& streams;
@@ -60,7 +67,7 @@ class GatewayMetrics {
   uint64_t denied_request_count_ = 0;
   std::map<RequestStatus, prometheus::Counter*> outcomes_;
   std::map<RequestVerdict, prometheus::Counter*> verdicts_;
-  std::map<TenantId, wire::TenantReport> tenants_;
+  TenantReports tenants_;
 };
 
 }  // namespace moeserve

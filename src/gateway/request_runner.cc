@@ -37,7 +37,7 @@ RequestRunner::RequestRunner(RequestContext& context, const Tenant& tenant)
       read_timer_(context.event_loop),
       grant_timer_(context.event_loop) {
   context_.metrics.streams.Increment();
-  tenant_report_.set_stream_count(tenant_report_.stream_count() + 1);
+  context_.metrics.AddStreams(tenant_report_, 1);
 }
 
 RequestRunner::~RequestRunner() {
@@ -45,7 +45,7 @@ RequestRunner::~RequestRunner() {
   if (has_superseded_slot_ && --context_.superseded_counts[tenant_id_] == 0)
     context_.superseded_counts.erase(tenant_id_);
   context_.metrics.streams.Decrement();
-  tenant_report_.set_stream_count(tenant_report_.stream_count() - 1);
+  context_.metrics.AddStreams(tenant_report_, -1);
   if (const auto verdict = GetVerdict())
     context_.metrics.RecordVerdict(*verdict);
 }

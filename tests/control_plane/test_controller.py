@@ -124,6 +124,23 @@ def test_restarted_controller_keeps_placement(start_cluster):
     assert get_serving_hosts(after) == get_serving_hosts(before)
 
 
+def test_restarted_controller_keeps_the_age_of_a_lost_node(start_cluster):
+    cluster = start_cluster(controllers=1)
+    epoch = get_epoch(wait_for_leader(cluster))
+    host = cluster.get_processes("expert-host")[0]
+
+    def get_age_seconds(status):
+        return (find_node(status, host["address"]) or {}).get("heartbeat_age_seconds", 0)
+
+    with freeze_processes([host["pid"]]):
+        wait_for_cluster_status(cluster, lambda status: get_age_seconds(status) > 4, "a lost host")
+        kill_processes(cluster.get_pids("controller"))
+        status = wait_for_cluster_status(cluster, lambda status: (
+            get_epoch(status) > epoch and find_node(status, host["address"])), "a new controller")
+
+    assert get_age_seconds(status) > 4
+
+
 def test_requests_succeed_without_any_controller(start_cluster):
     cluster = start_cluster(controllers=1, no_restart=True)
     kill_processes(cluster.get_pids("controller"))

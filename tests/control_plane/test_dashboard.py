@@ -236,6 +236,22 @@ def test_finds_a_lost_node_among_200_machines(browser, cluster):
     assert get_texts(browser, "#nodes td:nth-child(2)") == ["worker-3:7001"]
 
 
+def test_lost_node_keeps_all_columns_in_view_at_1280_pixels(browser, cluster):
+    summary = cluster.make_admin_client().get_json("/admin/summary")
+    node = {"role": "orchestrator", "machine": "worker-100", "address": "10.100.0.100:7001",
+            "state": "active", "release": "0.9.0"}
+    summary["nodes"] = [node | {"stale_seconds": 119},
+                        node | {"utilization": 0.555, "stream_count": 150, "memory_bytes": 5.5e8}]
+    browser.set_window_size(1280, 900)
+    open_dashboard(browser, cluster)
+
+    replace_summary(browser, summary)
+
+    wait_for_text(browser, "#nodes .unreachable", "119 s")
+    assert browser.execute_script("const panel = document.getElementById('nodes').parentElement;"
+                                  "return panel.scrollWidth - panel.clientWidth") == 0
+
+
 @pytest.mark.parametrize("key, message", [
     ("k" * 70000, "too long"), ("k" * 16300, "too long"), ("a\0b", "U+0000"), ("a\x1bb", "U+001B")],
     ids=["70-kB", "16-kB", "nul", "escape"])
@@ -257,11 +273,18 @@ def test_shows_a_frozen_standby_controller(browser, start_cluster):
     [standby] = [process for process in cluster.get_processes("controller")
                  if process["address"] != leader]
 
+    def fetch_machines():
+        controllers = cluster.make_admin_client().get_json("/admin/status")["controllers"]
+        return len(controllers) == 2 and {node["address"]: node["machine"] for node in controllers}
+    machines = wait_until(fetch_machines, "both controllers")
+
     with freeze_processes([standby["pid"]]):
         wait_until(lambda: any(standby["address"] in row
                                for row in get_texts(browser, "#nodes tr:has(.unreachable)")),
                    "the lost controller", timeout=10)
         wait_for_text(browser, "#banner", "Lost 1 of 6 nodes")
+        assert get_texts(browser, "#nodes tbody tr:first-child td")[2] == machines[
+            standby["address"]]
     wait_for_text(browser, "#verdict", "Idle")
 
 

@@ -29,12 +29,6 @@ def test_status_command_prints_table_and_json(cluster, client, temporary_directo
     description = cluster.read_description()
     key_file = temporary_directory / "admin-key"
     key_file.write_text(description["admin_key"] + "\r\n")
-    # A gateway's first heartbeat can precede the controller's identity, which has its release.
-    for index in range(2):
-        admin_client = cluster.make_admin_client(index)
-        wait_until(lambda: any(node.get("release") for node in
-                               admin_client.get_json("/admin/status").get("controllers", [])),
-                   "the controller's release")
 
     table = run_moeserve("status", "--cluster", cluster.description_file).stdout
     status = json.loads(run_moeserve("status", "--url", description["gateways"][1],

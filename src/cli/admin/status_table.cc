@@ -45,8 +45,9 @@ std::string FormatNodes(const wire::ClusterStatus& status) {
                     DescribeRelease(node), "-", "-", "-"});
   }
   for (const wire::LostController& controller : status.lost_controllers()) {
-    rows.push_back({"controller", controller.address(), "-", "unreachable",
-                    "unknown", "-", "-", "-"});
+    rows.push_back({"controller", controller.address(),
+                    controller.machine().empty() ? "-" : controller.machine(),
+                    "unreachable", "unknown", "-", "-", "-"});
   }
   for (const wire::NodeStatus& node : status.nodes()) {
     rows.push_back({node.role(), node.address(), node.machine(), node.state(),

@@ -37,8 +37,9 @@ ClusterAgent::ClusterAgent(NodeRuntime& runtime, const Identity& identity,
     ControllerLink& link = links_[index];
     ConnectionHandlers link_handlers{
         .on_open =
-            [this](Connection& connection) {
-              connection.Send(MessageType::kNodeMessage, MakeHeartbeat());
+            [this, &link](Connection& connection) {
+              link.sent_version = 0;
+              SendHeartbeat(link, connection, MakeHeartbeat());
             },
         .on_frame = [this, &link](Connection& connection,
                                   const Frame& frame) -> absl::Status {
@@ -78,7 +79,8 @@ void ClusterAgent::StartDrain(Duration timeout,
   member_.set_state(wire::MEMBER_STATE_DRAINING);
   on_drained_ = std::move(on_drained);
   drain_deadline_ = Clock::now() + timeout;
-  BroadcastHeartbeat();  // An idle node exits before the next one.
+  // An idle node exits before the next one.
+  BroadcastHeartbeat(/*is_forced=*/true);
 }
 
 void ClusterAgent::FetchStatus(wire::StatusView view, StatusCallback callback) {
@@ -94,7 +96,7 @@ void ClusterAgent::FetchStatus(wire::StatusView view, StatusCallback callback) {
 }
 
 void ClusterAgent::HandleTimer() {
-  BroadcastHeartbeat();
+  BroadcastHeartbeat(/*is_forced=*/false);
   const TimePoint now = Clock::now();
   while (!status_requests_.empty() &&
          status_requests_.begin()->second.deadline <= now) {
@@ -126,7 +128,9 @@ wire::NodeMessage ClusterAgent::MakeHeartbeat() const {
       wire::LostController& controller = *heartbeat.add_lost_controllers();
       controller.set_address(link.address);
       controller.set_stale_seconds(ToSeconds(Clock::now() - link.close_time));
-    } else if (member_.role() == wire::ROLE_GATEWAY) {
+      controller.set_machine(link.identity.machine());
+    } else if (member_.role() == wire::ROLE_GATEWAY &&
+               link.identity.process_id() != 0) {
       auto& controller = *heartbeat.add_connected_controllers();
       controller.set_address(link.address);
       *controller.mutable_identity() = link.identity;
@@ -139,12 +143,26 @@ wire::NodeMessage ClusterAgent::MakeHeartbeat() const {
   return message;
 }
 
-void ClusterAgent::BroadcastHeartbeat() {
+void ClusterAgent::SendHeartbeat(ControllerLink& link, Connection& connection,
+                                 wire::NodeMessage message) {
+  if (handlers_.add_changes) {
+    link.sent_version =
+        handlers_.add_changes(link.sent_version, *message.mutable_heartbeat());
+  }
+  const SharedBuffer payload = SerializeMessage(message);
+  link.heartbeat_byte_count = payload.size();
+  connection.Send(MessageType::kNodeMessage, {payload});
+}
+
+void ClusterAgent::BroadcastHeartbeat(bool is_forced) {
   if (FindPreferredLink() == nullptr) return;
-  const SharedBuffer payload = SerializeMessage(MakeHeartbeat());
-  for (const ControllerLink& link : links_) {
-    if (Connection* connection = link.client->GetConnection()) {
-      connection->Send(MessageType::kNodeMessage, {payload});
+  const wire::NodeMessage message = MakeHeartbeat();
+  for (ControllerLink& link : links_) {
+    Connection* connection = link.client->GetConnection();
+    if (connection != nullptr &&
+        (is_forced ||
+         connection->GetQueuedByteCount() < link.heartbeat_byte_count)) {
+      SendHeartbeat(link, *connection, message);
     }
   }
 }
@@ -161,6 +179,10 @@ absl::Status ClusterAgent::HandleMessage(ControllerLink& link,
   } else if (message.has_table_request() && table_) {
     wire::NodeMessage reply;
     *reply.mutable_table() = *table_;
+    for (auto& [address, seconds] :
+         *reply.mutable_table()->mutable_heartbeat_age_seconds()) {
+      seconds += ToSeconds(Clock::now() - table_time_);
+    }
     connection.Send(MessageType::kNodeMessage, reply);
   } else if (message.has_status_reply()) {
     wire::StatusReply& reply = *message.mutable_status_reply();
@@ -186,6 +208,7 @@ absl::Status ClusterAgent::AcceptTable(wire::ClusterTable& table) {
   if (table_ && !IsNewerVersion(table.version(), table_->version())) return {};
   RETURN_IF_ERROR(ValidateTable(table));
   table_ = std::make_shared<wire::ClusterTable>(std::move(table));
+  table_time_ = Clock::now();
   spdlog::debug("received table epoch={} number={}", table_->version().epoch(),
                 table_->version().number());
   if (handlers_.on_table) handlers_.on_table(table_);

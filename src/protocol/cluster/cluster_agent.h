@@ -35,6 +35,9 @@ class ClusterAgent {
   struct Handlers {
     // Fills the role's report, every kHeartbeatInterval.
     std::function<void(wire::Heartbeat&)> fill_heartbeat;
+    // Adds what has changed after `version`, which is zero for a connection's
+    // first heartbeat. Returns the `version` for its next one.
+    std::function<uint64_t(uint64_t version, wire::Heartbeat&)> add_changes;
     // Delivers tables that pass ValidateTable(), in ascending version order.
     // Gateways get one only when the members change; expert hosts get none.
     std::function<void(std::shared_ptr<const wire::ClusterTable>)> on_table;
@@ -81,6 +84,8 @@ class ClusterAgent {
     wire::ControllerIdentity identity;  // Of the last process that sent one.
     // When that process replaced one that had not resigned.
     std::optional<TimePoint> restart_time;
+    uint64_t sent_version = 0;        // See Handlers::add_changes.
+    size_t heartbeat_byte_count = 0;  // Of the last one.
   };
 
   struct PendingStatusRequest {
@@ -90,7 +95,10 @@ class ClusterAgent {
 
   void HandleTimer();
   wire::NodeMessage MakeHeartbeat() const;
-  void BroadcastHeartbeat();
+  void SendHeartbeat(ControllerLink& link, Connection& connection,
+                     wire::NodeMessage message);
+  // Unless `is_forced`, skips the links whose last one is still unsent.
+  void BroadcastHeartbeat(bool is_forced);
   absl::Status HandleMessage(ControllerLink& link, Connection& connection,
                              wire::ControllerMessage& message);
   absl::Status AcceptTable(wire::ClusterTable& table);
@@ -105,6 +113,7 @@ class ClusterAgent {
   const TimePoint start_time_;
   wire::Member member_;
   std::shared_ptr<const wire::ClusterTable> table_;
+  TimePoint table_time_;  // When `table_` arrived.
   uint64_t highest_epoch_ = 0;
   bool is_cordoned_ = false;
 

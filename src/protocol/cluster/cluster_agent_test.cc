@@ -91,6 +91,32 @@ TEST_F(ClusterAgentTest, SendsReportToAllControllers) {
   }
 }
 
+TEST_F(ClusterAgentTest, SkipsHeartbeatsBehindAnUnsentOneAndLosesNoChange) {
+  int tick_count = 0;
+  std::vector<uint64_t> versions;
+  const ClusterAgent::Handlers handlers{
+      .fill_heartbeat = [&](wire::Heartbeat& /*heartbeat*/) { ++tick_count; },
+      .add_changes =
+          [&](uint64_t version, wire::Heartbeat& heartbeat) {
+            versions.push_back(version);
+            heartbeat.set_release(std::string(8 << 20, 'x'));
+            return version + 1;
+          }};
+  controllers_[1].reset();
+  agent_.emplace(*runtime_,
+                 ClusterAgent::Identity{wire::ROLE_GATEWAY, kAddress},
+                 handlers);
+  RunUntil([&] { return !versions.empty(); });
+
+  // The controller reads nothing. Its connection closes after 6 ticks.
+  while (tick_count < 5 && !agent_->ListConnections().empty()) {
+    runtime_->event_loop().run_one();
+  }
+
+  EXPECT_THAT(versions, testing::AnyOf(ElementsAre(0), ElementsAre(0, 1)));
+  agent_.reset();
+}
+
 TEST_F(ClusterAgentTest, IgnoresTablesAndDirectivesOfSupersededLeader) {
   PublishTable(/*controller=*/1, /*epoch=*/5);
   RunUntil([this] { return !table_epochs_.empty(); });
