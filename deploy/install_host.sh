@@ -1,5 +1,5 @@
 #!/bin/sh
-# Usage, as root: install_host.sh HOST.tar
+# Usage, as root: install_host.sh HOST.tar [--keep-obsolete-units]
 # Replaces this host's generated units and configuration. Starts and restarts nothing.
 set -eu
 umask 022  # For the directories that mkdir creates.
@@ -18,9 +18,11 @@ tar --list --file "$1" | while read -r path; do
   cp --preserve=mode,ownership "$staging_directory/$path" "/$path.new"
   mv "/$path.new" "/$path"
 done
-for unit in /etc/systemd/system/moeserve-*.service; do
-  [ -e "$staging_directory$unit" ] || rm -f "$unit"
-done
+if [ "${2-}" != --keep-obsolete-units ]; then
+  for unit in /etc/systemd/system/moeserve-*.service; do
+    [ -e "$staging_directory$unit" ] || rm -f "$unit"
+  done
+fi
 systemd-tmpfiles --create /etc/tmpfiles.d/moeserve.conf
 systemctl enable moeserve.target
 # A power loss would otherwise leave empty files.

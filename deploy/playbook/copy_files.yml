@@ -17,7 +17,7 @@
 - name: Copy the model
   ansible.builtin.copy:
     src: "{{ plan.install['model-source'] }}/"
-    dest: "{{ plan.model_directory }}.partial/"
+    dest: "{{ plan.model_directory }}/.partial/"
     mode: "0644"
     directory_mode: "0755"
   when: "'model' in inspection.missing_files"

@@ -145,8 +145,9 @@ class Host:
             self.update_state(package=self.get_package_revision())
         if "host.tar" in missing_files:
             self.update_state(archive=None)
-            self.remove_units("")
-            run_command("sh", "-c", self.install_script, "sh", self.directory / "host.tar")
+            # Obsolete units serve until their replacements run on other hosts.
+            run_command("sh", "-c", self.install_script, "sh", self.directory / "host.tar",
+                        "--keep-obsolete-units")
             run_command("systemctl", "daemon-reload")
             self.update_state(archive=self.host["digest"])
         if installer.needs_model(self.host, self.plan):
@@ -213,7 +214,8 @@ class Host:
             return
         if not self.units and names == self.list_obsolete_units():
             run_command("systemctl", "disable", "moeserve.target")
-        self.update_state(archive=None)
+        if self.state["archive"] != self.host["digest"]:  # The installed one has these units.
+            self.update_state(archive=None)
         for name in names:
             run_command("systemctl", "stop", name)
             (UNIT_DIRECTORY / name).unlink()

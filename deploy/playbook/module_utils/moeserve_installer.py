@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import shutil
+import time
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +13,8 @@ from ansible.module_utils.moeserve_common import CONFIG_DIRECTORY, RolloutError,
 MEMBER_CONFIG_FILE = CONFIG_DIRECTORY / "ledger-member.json"
 # They would take the ledger's ports.
 DEBIAN_UNITS = ["postgresql.service", "postgresql@.service", "etcd.service", "patroni.service"]
-APT_GET = ["apt-get", "--yes", "--no-install-recommends", "--option=DPkg::Lock::Timeout=300"]
+APT_LOCK_TIMEOUT_SECONDS = 300
+MODEL_CONFIG_NAME = "config.json"
 
 
 def replace_file(path: Path, text: str) -> None:
@@ -46,31 +48,54 @@ def admit_clients(addresses: list[str]) -> None:
     replace_file(MEMBER_CONFIG_FILE, json.dumps(config, indent=2))
 
 
+def run_apt_get(*arguments: str | Path) -> None:
+    """Waits for apt's locks. Its own option for that covers neither the lists nor the downloads."""
+    deadline = time.monotonic() + APT_LOCK_TIMEOUT_SECONDS
+    while True:
+        try:
+            run_command("apt-get", *arguments, "--yes", "--no-install-recommends")
+            return
+        except RolloutError as error:
+            if "Could not get lock" not in str(error) or time.monotonic() >= deadline:
+                raise
+        time.sleep(1)
+
+
 def install_packages(package_file: Path, other_packages: list[str]) -> None:
+    run_apt_get("update")
     run_command("dpkg", "--configure", "--pending", check=False)  # After an interrupted run.
-    run_command(*APT_GET, "update")
     if other_packages:
         run_command("systemctl", "mask", *DEBIAN_UNITS)
-        run_command(*APT_GET, "install", "--no-upgrade", *other_packages)
-    run_command(*APT_GET, "install", "--reinstall", "--allow-downgrades", package_file)
+    # First, because apt refuses all else while an interrupted run has left it half-installed.
+    run_apt_get("install", "--reinstall", "--allow-downgrades", package_file)
+    if other_packages:
+        run_apt_get("install", "--no-upgrade", *other_packages)
 
 
 def needs_model(host: dict[str, Any], plan: dict[str, Any]) -> bool:
     """Ledger members read no model."""
     return (any(unit["role"] != "ledger" for unit in host["units"])
-            and not any(Path(plan["model_directory"]).glob("*")))
+            and not Path(plan["model_directory"], MODEL_CONFIG_NAME).exists())
 
 
 def install_model(plan: dict[str, Any]) -> None:
-    settings, directory = plan["install"], plan["model_directory"]
-    partial_directory = Path(f"{directory}.partial")
+    """Stages the files inside the model's directory, which may be a mount point."""
+    settings, directory = plan["install"], Path(plan["model_directory"])
+    partial_directory = directory / ".partial"
     if "model-preset" in settings:
         shutil.rmtree(partial_directory, ignore_errors=True)
         run_command(plan["program"], "model", "generate", f"--preset={settings['model-preset']}",
                     f"--seed={settings['model-seed']}", f"--model-dir={partial_directory}")
     run_command("chmod", "--recursive", "a+rX", partial_directory)
-    run_command("sync", "--file-system", partial_directory)
-    partial_directory.rename(directory)
+    config_file = partial_directory / MODEL_CONFIG_NAME
+    for path in list(partial_directory.rglob("*")):
+        if path.is_file() and path != config_file:
+            destination = directory / path.relative_to(partial_directory)
+            destination.parent.mkdir(parents=True, exist_ok=True)
+            path.replace(destination)
+    run_command("sync", "--file-system", directory)
+    config_file.replace(directory / MODEL_CONFIG_NAME)  # It marks a complete model.
+    shutil.rmtree(partial_directory)
 
 
 def find_missing_endpoint_files(host: dict[str, Any], plan: dict[str, Any]) -> dict[str, str]:
