@@ -62,13 +62,13 @@ absl::Status CreateSlots(const MemberConfig& config, SqlSession& session) {
       "WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots)"));
 }
 
-std::string FormatRevokedStandbyNames(const MemberConfig& config) {
-  return FormatStandbyNames({config.name});
+std::string FormatRevokedStandbyNames(const std::string& member_name) {
+  return FormatStandbyNames({member_name});
 }
 
 absl::Status StartRevokingAdmissions(const MemberConfig& config,
                                      SqlSession& session) {
-  return SetStandbyNames(session, FormatRevokedStandbyNames(config));
+  return SetStandbyNames(session, FormatRevokedStandbyNames(config.name));
 }
 
 absl::Status RevokeAdmissions(const MemberConfig& config, SqlSession& session) {
@@ -76,7 +76,8 @@ absl::Status RevokeAdmissions(const MemberConfig& config, SqlSession& session) {
   while (true) {
     ASSIGN_OR_RETURN(const Row row,
                      session.FetchRow("SHOW synchronous_standby_names"));
-    if (row[0] == FormatRevokedStandbyNames(config)) return absl::OkStatus();
+    if (row[0] == FormatRevokedStandbyNames(config.name))
+      return absl::OkStatus();
     SleepFor(kReloadPollInterval);
   }
 }

@@ -23,7 +23,7 @@ absl::Status CreateSlots(const MemberConfig& config, SqlSession& session);
 
 // Returns the value that admits nobody. An empty one would turn synchronous
 // commit off, so this names the member itself.
-std::string FormatRevokedStandbyNames(const MemberConfig& config);
+std::string FormatRevokedStandbyNames(const std::string& member_name);
 
 // Has the local server of `session` count no member from its next reload on.
 absl::Status StartRevokingAdmissions(const MemberConfig& config,

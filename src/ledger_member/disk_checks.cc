@@ -1,6 +1,7 @@
 #include "ledger_member/disk_checks.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include "absl/strings/str_cat.h"
 #include "base/file.h"
@@ -15,6 +16,24 @@ namespace {
 // A promotion and the first admission each take a WAL segment. The third covers
 // all other files. To allocate them would take space that PostgreSQL may need.
 constexpr uint64_t kMinFreeBytes = 3 * kWalSegmentBytes;
+
+// Open sessions keep their descriptors, so they do not notice such a file.
+absl::Status CheckTablesCanBeOpened(const MemberConfig& config) {
+  for (const char* name : {"base", "global"}) {
+    const fs::path root = config.GetDataDirectory() / name;
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(root, error), end;
+         !error && entry != end; entry.increment(error)) {
+      if (access(entry->path().c_str(), R_OK | W_OK) != 0 && errno != ENOENT) {
+        return absl::ErrnoToStatus(errno, entry->path().string());
+      }
+    }
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return absl::ErrnoToStatus(error.value(), root.string());
+    }
+  }
+  return absl::OkStatus();
+}
 
 }  // namespace
 
@@ -38,7 +57,7 @@ absl::Status ProbeDisk(const MemberConfig& config) {
         absl::StrCat("a write to ", path.string(), " took over ",
                      kRequestTimeout.count(), " s"));
   }
-  return absl::OkStatus();
+  return CheckTablesCanBeOpened(config);
 }
 
 absl::Status CheckDataIsReadable(const MemberConfig& config) {

@@ -5,8 +5,9 @@
 
 namespace moeserve::ledger_member {
 
-// Fails unless the disk has room for a promotion, and durably writes a new file
-// within kRequestTimeout. Blocks while the disk hangs.
+// Fails unless the disk has room for a promotion, durably writes a new file
+// within kRequestTimeout, and lets the server open its tables. Blocks while the
+// disk hangs.
 absl::Status ProbeDisk(const MemberConfig& config);
 
 // Fails if the member may have a database that it cannot read. Patroni reports

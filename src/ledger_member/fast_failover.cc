@@ -38,6 +38,10 @@ SELECT CASE WHEN NOT pg_is_in_recovery()
             THEN pg_walfile_name(pg_current_wal_lsn()) END,
        current_setting('synchronous_standby_names'))";
 
+constexpr const char* kProbeQuery =
+    "SELECT NOT pg_is_in_recovery(), "
+    "current_setting('synchronous_standby_names')";
+
 // Its value is the timeline of the deposed primary.
 std::string FormatDepositionKey(const std::string& name) {
   return "deposed-" + name;
@@ -83,7 +87,7 @@ absl::Status EnforceFence(const MemberConfig& config,
     return stop_primary("synchronous_standby_names is empty");
   }
   if (action != FenceAction::kRevokeAdmissions ||
-      (*row)[1] == FormatRevokedStandbyNames(config)) {
+      (*row)[1] == FormatRevokedStandbyNames(config.name)) {
     return absl::OkStatus();
   }
   // Does not wait, because new evidence may admit a standby again first.
@@ -140,20 +144,6 @@ absl::Status ProbeFollower(const MemberConfig& config,
   return absl::OkStatus();
 }
 
-absl::Status ProbeServer(const Member& peer, SharedStateMachine& machine,
-                         SqlSession& session) {
-  const absl::StatusOr<Row> row =
-      session.FetchRow("SELECT NOT pg_is_in_recovery()");
-  const bool is_primary = row.ok() && (*row)[0] == "t";
-  if (row.ok()) {
-    machine->GetSilenceDetector(peer.name).HandleServerAnswer(is_primary);
-  } else if (!absl::IsDeadlineExceeded(row.status())) {
-    machine->GetSilenceDetector(peer.name).HandleServerRefusal();
-  }
-  if (!is_primary) SleepFor(kIdleProbeDelay);
-  return row.status();
-}
-
 absl::Status ProbeHost(const Member& peer, SharedStateMachine& machine) {
   if (!machine->GetSilenceDetector(peer.name).is_primary())
     return absl::OkStatus();
@@ -190,6 +180,26 @@ absl::StatusOr<uint64_t> FetchLeaderIndex(const MemberConfig& config,
     return absl::AbortedError("the leader key cannot be taken");
   }
   return get_key(kLeaderKey).second;
+}
+
+absl::Status ProbeServer(const MemberConfig& config, const Member& peer,
+                         SharedStateMachine& machine, SqlSession& session) {
+  const absl::StatusOr<Row> row = session.FetchRow(kProbeQuery);
+  const bool is_primary = row.ok() && (*row)[0] == "t";
+  if (row.ok()) {
+    machine->GetSilenceDetector(peer.name).HandleServerAnswer(is_primary);
+  } else if (!absl::IsDeadlineExceeded(row.status())) {
+    machine->GetSilenceDetector(peer.name).HandleServerRefusal();
+  }
+  std::optional<uint64_t> leader_index;
+  if (is_primary && (*row)[1] == FormatRevokedStandbyNames(peer.name)) {
+    if (const auto index = FetchLeaderIndex(config, peer.name); index.ok()) {
+      leader_index = *index;
+    }
+  }
+  machine->GetSilenceDetector(peer.name).HandleAdmissions(leader_index);
+  if (!is_primary) SleepFor(kIdleProbeDelay);
+  return row.status();
 }
 
 // Withholds the standbys' evidence from a deposed primary for kPromotionDelay,
@@ -244,7 +254,7 @@ absl::Status TakeOver(const MemberConfig& config,
                               {{"value", config.name},
                                {"ttl", std::to_string(kLeaseDuration.count())},
                                {"prevIndex", std::to_string(leader_index)}}));
-  spdlog::warn("took the leader key from {}, which no standby reaches",
+  spdlog::warn("took the leader key from {}, which every standby has lost",
                primary_name);
   std::vector<std::future<absl::Status>> results;
   for (const Member& member : config.members) {
@@ -283,7 +293,9 @@ absl::Status ReplaceLostPrimary(const MemberConfig& config,
       absl::StrCat("SELECT FROM pg_stat_wal_receiver WHERE status = "
                    "'streaming' AND last_msg_receipt_time > now() - interval '",
                    kHostTimeout.count(), " s'"));
-  if (!senders.ok() || !senders->empty()) {
+  if (!senders.ok() ||
+      (!senders->empty() &&
+       !machine->GetSilenceDetector(primary_name).is_stalled())) {
     sessions.marker.reset();
     return senders.status();
   }
@@ -317,7 +329,7 @@ void StartFastFailover(const MemberConfig& config,
       return ProbeFollower(config, machine, *session);
     });
     RunPeriodically(kPrimaryProbeInterval, [&, session = open_session(member)] {
-      return ProbeServer(member, machine, *session);
+      return ProbeServer(config, member, machine, *session);
     });
     RunPeriodically(kPrimaryProbeInterval,
                     [&] { return ProbeHost(member, machine); });

@@ -32,7 +32,7 @@ Settings BuildFixedParameters(const MemberConfig& config) {
 
 Settings BuildRequiredParameters(const MemberConfig& config) {
   Settings parameters = {
-      {"synchronous_standby_names", FormatRevokedStandbyNames(config)},
+      {"synchronous_standby_names", FormatRevokedStandbyNames(config.name)},
       {"wal_sender_timeout", "5s"},
       {"wal_receiver_timeout", "5s"},
       // Commits wait until a standby has reconnected.

@@ -55,6 +55,27 @@ def test_a_standby_takes_over_from_a_lost_host_and_no_request_is_lost():
         assert 0 < ledger.fetch_metric("disk_free_ratio") < 1
 
 
+def test_a_standby_takes_over_from_a_primary_that_cannot_open_connections():
+    with run_backed_up_ledger() as ledger:
+        with Load(ledger.client) as load:
+            load.wait_for_progress()
+            primary = ledger.wait_for_primary()
+            standbys = [host for host in ledger.hosts if host is not primary]
+            addresses = ", ".join(host.address for host in standbys)
+
+            primary.run("nft", "table ip egress { chain output { type filter hook output priority "
+                        f"0; ip daddr {{{addresses}}} tcp dport 2376-5432 drop; }}; }}")
+
+            wait_until(lambda: fetch_ledger_status(f"http://{standbys[0].address}:2377")["primary"]
+                       not in ("", primary.name), "a successor")
+            load.wait_for_progress()
+            assert any(f"took the leader key from {primary.name}" in read_member_log(host)
+                       for host in standbys)
+            primary.run("nft", "delete table ip egress")
+            ledger.wait_for_primary()
+        load.check_ledger(ledger.client)
+
+
 def test_a_standby_takes_over_from_a_server_that_outlived_its_monitor():
     with run_backed_up_ledger() as ledger:
         primary = ledger.wait_for_primary()
@@ -65,7 +86,7 @@ def test_a_standby_takes_over_from_a_server_that_outlived_its_monitor():
         kill_time = ledger.run_sql(primary, "SELECT now()")
         wait_until(lambda: ledger.run_sql(
             primary, "SELECT count(*) FROM pg_stat_activity WHERE client_addr IS NOT NULL "
-            f"AND query = 'SELECT NOT pg_is_in_recovery()' AND query_start > '{kill_time}'") == "2",
+            f"AND query ^@ 'SELECT NOT pg_is_in_recovery()' AND query_start > '{kill_time}'") == "2",
             "a probe by each standby")
 
         with cut_off_primary(ledger, primary):

@@ -42,6 +42,18 @@ def test_a_primary_with_a_full_disk_is_replaced():
             assert "this member cannot lead" in primary.get_log_file(LEDGER_UNIT).read_text()
 
 
+def test_a_running_primary_that_cannot_open_its_tables_is_replaced():
+    with run_loaded_ledger() as (ledger, load):
+        primary = ledger.wait_for_primary()
+
+        primary.run("chmod", "0", f"{DATA_DIRECTORY}/base")
+
+        wait_for_successor(ledger, primary)
+        load.wait_for_progress()
+        health = Client(f"http://{primary.address}:2377", None).request("GET", "/health")
+        assert "Permission denied" in health.parse_json(503)["fault"]
+
+
 def test_a_crashed_primary_that_cannot_be_promoted_yields():
     with run_loaded_ledger() as (ledger, load):
         primary = ledger.wait_for_primary()

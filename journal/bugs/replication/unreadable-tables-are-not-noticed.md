@@ -1,6 +1,14 @@
-# A running primary that cannot read its tables is not replaced
+# A running primary that could not read its tables was not replaced
 
-Found by the second member tester, a model. **Open**, and no fix was tried. After `chmod 0 data/base`, every request got 503 for all 70 s, while the status showed a primary and two standbys. Nothing is lost.
+**Found by** the second member tester, a model.
 
-The disk probe writes beside the data directory, and the check of the data reads only two control files. The monitor's sessions are already open, and keep answering. A probe that opens a new session
-to the ledger's database would notice it. The fault `unreadable_disk` crashes the server, so it does not show this, and no test does yet.
+**How it showed.** After `chmod 0 data/base`, every request got 503 for all 70 s, while the status showed a primary and two standbys. Nothing was lost.
+
+**Cause.** The disk probe wrote beside the data directory, and the check of the data read only two control files. The monitor's sessions were already open, and kept answering.
+
+**Fix.** The probe checks that the member may open each file of `base` and `global`. A new session as the probe was rejected: it also fails at `max_connections`, and reads only catalogs.
+An I/O error in one block of a table is still not a reason to fail over.
+
+**Cost.** About 1,300 `access` calls a second.
+
+**Test.** `test_a_running_primary_that_cannot_open_its_tables_is_replaced`.

@@ -189,6 +189,22 @@ TEST(SilenceDetectorTest, FrozenObserverLosesNoPrimary) {
       detector.HandleTimer(kFenceStartTime + std::chrono::seconds(30)));
 }
 
+TEST(SilenceDetectorTest,
+     AnsweringPrimaryIsLostOnlyWithoutAdmissionsAndRenewals) {
+  const auto is_ever_lost = [](const auto& get_leader_index) {
+    SilenceDetector detector;
+    for (int tick = 0; tick < 100; ++tick) {
+      detector.HandleServerAnswer(true);
+      detector.HandleAdmissions(get_leader_index(tick));
+      if (detector.HandleTimer(kFenceStartTime + tick * kTick)) return true;
+    }
+    return false;
+  };
+  EXPECT_TRUE(is_ever_lost([](int /*tick*/) { return 7; }));
+  EXPECT_FALSE(is_ever_lost([](int tick) { return tick / 15; }));
+  EXPECT_FALSE(is_ever_lost([](int /*tick*/) { return std::nullopt; }));
+}
+
 TEST(TakeoverRuleTest, NeedsAllStandbysAndTheNewestWal) {
   const auto make_standby = [](const char* name, Lsn lsn) {
     return Observation{

@@ -15,6 +15,11 @@ void SilenceDetector::HandleServerAnswer(bool is_primary) {
   server_silence_ = frozen_time_ = host_silence_ = {};
 }
 
+void SilenceDetector::HandleAdmissions(std::optional<uint64_t> leader_index) {
+  if (leader_index != leader_index_) stalled_time_ = {};
+  leader_index_ = leader_index;
+}
+
 bool SilenceDetector::HandleTimer(TimePoint now) {
   const Duration elapsed =
       std::min(now - timer_time_.value_or(now), kMaxSilencePerTimer);
@@ -22,7 +27,8 @@ bool SilenceDetector::HandleTimer(TimePoint now) {
   server_silence_ += elapsed;
   frozen_time_ += elapsed;
   host_silence_ += elapsed;
-  return is_primary_ && (host_silence_ >= kHostTimeout ||
+  if (leader_index_) stalled_time_ += elapsed;
+  return is_primary_ && (is_stalled() || host_silence_ >= kHostTimeout ||
                          frozen_time_ >= kFrozenServerTimeout ||
                          server_silence_ >= kServerTimeout);
 }

@@ -18,24 +18,34 @@ inline constexpr std::chrono::seconds kHostTimeout(1);
 inline constexpr std::chrono::seconds kFrozenServerTimeout(2);
 // For a server that refuses connections, as during a restart or crash recovery.
 inline constexpr std::chrono::seconds kServerTimeout(8);
+// For a primary that answers, but admits no standby and does not renew the
+// leader key: it cannot connect to the others.
+inline constexpr std::chrono::seconds kStalledPrimaryTimeout(2);
 
-// Tracks whether one other member is a primary that has become silent.
+// Tracks whether one other member is a primary that has become silent, or
+// has stalled.
 class SilenceDetector {
  public:
   void HandleServerAnswer(bool is_primary);
   void HandleServerRefusal() { frozen_time_ = {}; }
   void HandleHostAnswer() { host_silence_ = {}; }
+  // `leader_index` is the version of its leader key. It is nullopt if the
+  // member admits a standby, or if this one could not read that key.
+  void HandleAdmissions(std::optional<uint64_t> leader_index);
   // Returns whether it is lost. Must be called several times a second.
   bool HandleTimer(TimePoint now);
 
   // As of its last answer.
   bool is_primary() const { return is_primary_; }
+  bool is_stalled() const { return stalled_time_ >= kStalledPrimaryTimeout; }
 
  private:
   bool is_primary_ = false;
   Duration server_silence_{};
   Duration frozen_time_{};
   Duration host_silence_{};
+  std::optional<uint64_t> leader_index_;
+  Duration stalled_time_{};
   std::optional<TimePoint> timer_time_;
 };
 
