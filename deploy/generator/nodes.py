@@ -114,6 +114,7 @@ def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: Host
             raise InventoryError(f"flags.{node.role}.{name} is derived from the inventory and "
                                  f"cannot be set; got {flag_value!r}")
         flags[name] = flag_value
+    flags.setdefault("require-tls", True)  # A tunnel makes a remote peer look local.
     if node.role == "gateway":
         flags.setdefault("min-drain-time", MIN_DRAIN_TIME_SECONDS)
     # JSON's strings, numbers, booleans and arrays are valid TOML.

@@ -42,6 +42,14 @@ def test_host_flags_override_cluster_flags(tmp_path):
         assert flags["controllers"] == ["10.0.0.11:7400", "10.0.0.12:7400"]
 
 
+def test_every_node_requires_tls(tmp_path):
+    files = generate_files(EXAMPLE + "flags.orchestrator.require-tls = false", tmp_path)
+
+    assert [key for key, text in files.items() if key[1].endswith(".toml")
+            and not tomllib.loads(text)["require-tls"]] == [
+        ("worker-4", "etc/moeserve/orchestrator.toml")]
+
+
 def test_only_dedicated_workers_are_autoscaled(tmp_path):
     inventory = EXAMPLE.replace('roles = ["gateway"]',
                                 'roles = ["gateway", "orchestrator", "expert-host"]')

@@ -86,7 +86,7 @@ def test_a_standby_takes_over_from_a_server_that_outlived_its_monitor():
         kill_time = ledger.run_sql(primary, "SELECT now()")
         wait_until(lambda: ledger.run_sql(
             primary, "SELECT count(*) FROM pg_stat_activity WHERE client_addr IS NOT NULL "
-            f"AND query ^@ 'SELECT NOT pg_is_in_recovery()' AND query_start > '{kill_time}'") == "2",
+            f"AND query ^@ 'SELECT NOT pg_is_in_recovery' AND query_start > '{kill_time}'") == "2",
             "a probe by each standby")
 
         with cut_off_primary(ledger, primary):
