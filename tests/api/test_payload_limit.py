@@ -1,6 +1,5 @@
 """A tenant cannot store more payload bytes in the ledger than --max-tenant-payload-size."""
 
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger import get_ledger
 from harness.program import wait_until
 
@@ -31,20 +30,18 @@ def test_tenant_at_its_limit_gets_429_until_its_payloads_expire(start_cluster):
     wait_until(lambda: client.complete(BODY).status == 200, "the deletion of the payloads")
 
 
-@mark_known_issue("an accept reads the tenant's total of the last maintenance")
 def test_burst_between_two_maintenance_runs_keeps_the_limit(start_cluster):
     cluster = start_cluster(gateway_flag="--max-tenant-payload-size=40KiB")
     client = cluster.make_client()
     get_ledger(cluster).run_sql("""BEGIN;
         SELECT pg_advisory_xact_lock(hashtext('moeserve maintenance'));
-        CREATE OR REPLACE FUNCTION roll_up_payload_changes() RETURNS void LANGUAGE sql AS '';
+        CREATE OR REPLACE FUNCTION roll_up_payload_changes(row_limit integer DEFAULT NULL)
+          RETURNS integer LANGUAGE sql RETURN 0;
         COMMIT""")
 
     statuses = [client.complete(BODY).status for _ in range(10)]
 
-    assert statuses[:8] == [200] * 8
-    with check_known_issue():
-        assert statuses[-1] == 429
+    assert statuses == [200] * 8 + [429] * 2
 
 
 def test_array_stores_its_parameters_once_and_is_repeated_from_them(cluster):

@@ -43,7 +43,7 @@ void ClaimWriter::Accept(NewRequest request, LedgerCallback<Claim> callback) {
                                    GenerateClaimId()};
   AddClaim(accepts_,
            AcceptItem{std::move(request), reference.claim_id,
-                      max_tenant_payload_bytes_},
+                      max_tenant_payload_bytes_, accepts_.has_group_item()},
            reference, std::move(callback));
 }
 

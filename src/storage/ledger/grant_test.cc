@@ -182,7 +182,8 @@ TEST_F(GrantTest, LargeTenantNearItsCapIsDeniedWithoutTheLockAndRenewsRarely) {
 
 TEST_F(GrantTest, MaintenanceSumsOnlyTenantsThatMayHaveReachedTheirCap) {
   const std::string count_query =
-      "SELECT cardinality(list_tenants_near_cap(get_month_start()))";
+      "SELECT cardinality(list_tenants_near_cap(array_agg(id), "
+      "get_month_start())) FROM tenants";
   SetCap(kAmpleCap);
   const Claim claim = AcceptOne();
   EXPECT_EQ(QueryInteger(count_query), 0);

@@ -3,7 +3,10 @@
 #include <ctime>
 #include <numeric>
 
+#include "base/status_macros.h"
+#include "storage/ledger/maintenance.h"
 #include "storage/ledger/request_store.h"
+#include "storage/ledger/retention_store.h"
 #include "storage/ledger/schema.h"
 
 namespace moeserve {
@@ -33,6 +36,20 @@ void ReportTokens(postgres::Connection& connection, const std::string& id,
   item.set_status("failed");
   item.set_error_code("code");
   ASSERT_OK(RecordProgress(connection, {&item, 1}));
+}
+
+absl::StatusOr<bool> RunMaintenance(postgres::Connection& connection,
+                                    const LedgerOptions& options) {
+  ASSIGN_OR_RETURN(const RetentionPolicy policy,
+                   ResolveRetentionFlags(connection, options));
+  bool has_more_work = false;
+  for (const std::string_view step : kMaintenanceSteps) {
+    ASSIGN_OR_RETURN(
+        const bool has_step_work,
+        RunMaintenanceStep(connection, step, options.lease_duration, policy));
+    has_more_work |= has_step_work;
+  }
+  return has_more_work;
 }
 
 Usage GetExpectedUsage(int token_count) {

@@ -23,6 +23,10 @@ std::vector<TokenId> MakeTokens(int token_count);
 void ReportTokens(postgres::Connection& connection, const std::string& id,
                   int token_count);
 
+// Runs each step of maintenance once. Returns true if work remains.
+absl::StatusOr<bool> RunMaintenance(postgres::Connection& connection,
+                                    const LedgerOptions& options);
+
 // Returns the usage of a request from LedgerTest::MakeRequest().
 Usage GetExpectedUsage(int token_count);
 

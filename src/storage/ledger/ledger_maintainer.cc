@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/status_macros.h"
+#include "storage/ledger/maintenance.h"
 #include "storage/ledger/retention_store.h"
 
 namespace moeserve {
@@ -77,28 +78,55 @@ void LedgerMaintainer::Maintain(bool can_skip) {
   maintenance_time_ = TimePoint::max();
   SaveUnknownRecords();
   worker_.Submit<bool>(
-      [this, can_skip](auto& connection) -> absl::StatusOr<bool> {
+      [this](auto& connection) -> absl::StatusOr<bool> {
         RETURN_IF_ERROR(replayer_.ReplayFiles(&connection));
+        return true;
+      },
+      [this, can_skip](const absl::StatusOr<bool>&) { StartRun(can_skip); });
+}
+
+void LedgerMaintainer::StartRun(bool can_skip) {
+  using Policy = std::optional<RetentionPolicy>;  // Absent to skip the run.
+  worker_.Submit<Policy>(
+      [this, can_skip](auto& connection) -> absl::StatusOr<Policy> {
         if (can_skip) {
           ASSIGN_OR_RETURN(const bool is_recent,
                            IsMaintenanceRecent(connection));
-          if (is_recent) return false;
+          if (is_recent) return Policy();
         }
-        ASSIGN_OR_RETURN(const bool has_more_work,
-                         RunMaintenance(connection, options_));
         ASSIGN_OR_RETURN(const std::string warning,
                          DescribeUnconfirmedClock(connection));
         if (std::exchange(clock_warning_, warning) != warning &&
             !warning.empty())
           spdlog::warn("{}", warning);
-        return has_more_work;
+        return ResolveRetentionFlags(connection, options_);
       },
-      [this](const absl::StatusOr<bool>& has_more_work) {
-        has_caught_up_ = !has_more_work.value_or(true);
-        maintenance_time_ = Clock::now();
-        if (!has_more_work.value_or(false))
-          maintenance_time_ += kMaintenanceInterval;
+      [this](const absl::StatusOr<Policy>& policy) {
+        has_caught_up_ = policy.ok();
+        has_more_work_ = false;
+        if (!policy.ok() || !*policy) return EndRun();
+        RunStep(0, **policy);
       });
+}
+
+// Each step is a job with its own timeout, so one that fails stops no other.
+void LedgerMaintainer::RunStep(size_t index, const RetentionPolicy& policy) {
+  if (index == kMaintenanceSteps.size()) return EndRun();
+  worker_.Submit<bool>(
+      [this, index, policy](auto& connection) {
+        return RunMaintenanceStep(connection, kMaintenanceSteps[index],
+                                  options_.lease_duration, policy);
+      },
+      [this, index, policy](const absl::StatusOr<bool>& has_more_work) {
+        has_caught_up_ &= !has_more_work.value_or(true);
+        has_more_work_ |= has_more_work.value_or(false);
+        RunStep(index + 1, policy);
+      });
+}
+
+void LedgerMaintainer::EndRun() {
+  maintenance_time_ = Clock::now();
+  if (!has_more_work_) maintenance_time_ += kMaintenanceInterval;
 }
 
 }  // namespace moeserve

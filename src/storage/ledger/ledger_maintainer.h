@@ -33,6 +33,9 @@ class LedgerMaintainer {
   postgres::Worker::Options GetWorkerOptions(LedgerConnector& connector);
   void SaveUnknownRecords();
   void Maintain(bool can_skip);
+  void StartRun(bool can_skip);
+  void RunStep(size_t index, const RetentionPolicy& policy);
+  void EndRun();
 
   const LedgerOptions options_;
   RequestOwner& owner_;
@@ -43,6 +46,7 @@ class LedgerMaintainer {
   SpoolAdopter adopter_;
   TimePoint maintenance_time_;
   bool has_caught_up_ = false;  // The last maintenance left no work.
+  bool has_more_work_ = false;  // As a step of this run has reported.
 };
 
 }  // namespace moeserve

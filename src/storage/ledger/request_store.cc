@@ -12,7 +12,6 @@
 #include "base/status_macros.h"
 #include "model/generation_request.h"
 #include "storage/ledger/payload_sharing.h"
-#include "storage/ledger/retention_store.h"
 
 namespace moeserve {
 namespace {
@@ -188,28 +187,6 @@ std::pair<int64_t, int64_t> ClampPeriod(const Period& period) {
           std::clamp(period.end_time.value_or(kMaxTime), start_time, kMaxTime)};
 }
 
-// Calls a function that takes intervals and this machine's time, and returns
-// whether work remains.
-absl::StatusOr<bool> CallMaintenanceFunction(
-    Connection& connection, std::string_view function,
-    const std::vector<Duration>& durations) {
-  Parameters parameters;
-  std::vector<std::string> arguments;
-  for (const Duration duration : durations) {
-    parameters.Add(ToSeconds(duration));
-    arguments.push_back(
-        fmt::format("${} * interval '1 s'", arguments.size() + 1));
-  }
-  parameters.Add(
-      ToSeconds(std::chrono::system_clock::now().time_since_epoch()));
-  arguments.push_back(fmt::format("to_timestamp(${})", arguments.size() + 1));
-  ASSIGN_OR_RETURN(const Result result,
-                   connection.Execute(fmt::format("SELECT {}({})", function,
-                                                  fmt::join(arguments, ", ")),
-                                      parameters));
-  return result.GetRow(0).ReadBool();
-}
-
 // An open start is past retention only if the tenant has usage from then.
 absl::StatusOr<std::optional<int64_t>> FindDeletionTime(
     Connection& connection, const RequestListQuery& query) {
@@ -315,7 +292,8 @@ BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
       .AddArray(prompts, &IndexedPrompt::page_hashes)
       .AddArray(prompts, &IndexedPrompt::stem)
       .AddArray(prompts, &IndexedPrompt::suffix)
-      .AddArray(items, &NewRequest::choice_count);
+      .AddArray(items, &NewRequest::choice_count)
+      .AddArray(items, &AcceptItem::continues_group);
   ASSIGN_OR_RETURN(auto claims,
                    CallBatchFunction(connection, "accept_requests", parameters,
                                      items.size(), kClaimColumns));
@@ -483,22 +461,6 @@ absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
   for (const PrefixQuery& query : queries)
     query_matches.push_back(matches[indices.at(query)]);
   return query_matches;
-}
-
-absl::StatusOr<bool> RunMaintenance(Connection& connection,
-                                    const LedgerOptions& options) {
-  ASSIGN_OR_RETURN(const RetentionPolicy policy,
-                   ResolveRetentionFlags(connection, options));
-  ASSIGN_OR_RETURN(
-      const bool has_ledger_work,
-      CallMaintenanceFunction(connection, "maintain_ledger",
-                              {options.lease_duration, *policy.resume_window,
-                               *policy.retention, *policy.finality_delay}));
-  // The archive would pass over requests whose streams are yet to be deleted.
-  if (has_ledger_work) return true;
-  return CallMaintenanceFunction(
-      connection, "maintain_archive",
-      {*policy.resume_window, *policy.retention, *policy.dispute_period});
 }
 
 absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,

@@ -25,6 +25,7 @@ using LeaseId = int64_t;
 struct AcceptItem : NewRequest {
   int64_t claim_id = 0;
   std::optional<int64_t> max_tenant_payload_bytes;  // See LedgerOptions.
+  bool continues_group = false;  // It is not the first prompt of an array.
 };
 
 struct RequestReference {
@@ -90,11 +91,6 @@ BatchResult FindRequests(postgres::Connection& connection,
                          std::span<const RequestQuery> items);
 absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
     postgres::Connection& connection, std::span<const PrefixQuery> queries);
-
-// Expires leases, rolls up and finalizes usage, applies monthly caps, and
-// archives and deletes old rows. Returns true if work remains.
-absl::StatusOr<bool> RunMaintenance(postgres::Connection& connection,
-                                    const LedgerOptions& options);
 
 absl::StatusOr<RequestPage> ReadRequestPage(postgres::Connection& connection,
                                             const RequestListQuery& query);

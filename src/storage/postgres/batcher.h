@@ -57,6 +57,9 @@ class Batcher {
     SubmitBatch();
   }
 
+  // True if the next item continues a group.
+  bool has_group_item() const { return has_group_item_; }
+
   bool IsIdle() const { return in_flight_.empty() && queue_.empty(); }
 
  private:

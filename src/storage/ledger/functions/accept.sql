@@ -1,7 +1,8 @@
 -- Returns a refusal for an item without access or past its payload limit, and the
 -- earlier request for one whose idempotency key is in use. See grant_accepts() for
 -- capped tenants, SplitPayloads() for `shared_ids` and `shared_suffixes`, and
--- the table prompt_prefixes for the last four parameters.
+-- the table prompt_prefixes for the next four parameters. An item with a continuation
+-- flag is a further prompt of an array, and shares its verdict on the payload limit.
 CREATE OR REPLACE FUNCTION accept_requests(
   owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[],
   created_times bigint[], seeds bigint[], fingerprints bigint[],
@@ -11,19 +12,35 @@ CREATE OR REPLACE FUNCTION accept_requests(
   retention_flags boolean[] DEFAULT NULL, payload_limits bigint[] DEFAULT NULL,
   shared_ids bytea[] DEFAULT NULL, shared_suffixes bytea[] DEFAULT NULL,
   prompt_hashes bytea[] DEFAULT NULL, prompt_stems bytea[] DEFAULT NULL,
-  prompt_suffixes bytea[] DEFAULT NULL, choice_counts integer[] DEFAULT NULL)
+  prompt_suffixes bytea[] DEFAULT NULL, choice_counts integer[] DEFAULT NULL,
+  continuation_flags boolean[] DEFAULT NULL)
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   pending_numbers bigint[] := ARRAY(SELECT generate_series(1, cardinality(ids)));
   inserted_numbers bigint[];
   access_errors text[];
+  free_bytes bigint[];  -- At the index of each tenant's first item.
+  first_index integer;
+  is_full boolean;
   item_index bigint;
 BEGIN
   PERFORM require_replication();
   FOR item_index IN 1 .. cardinality(ids) LOOP
+    first_index := array_position(tenant_ids, tenant_ids[item_index]);
+    IF first_index = item_index THEN
+      free_bytes[first_index] := count_free_payload_bytes(tenant_ids[item_index],
+                                                          payload_limits[item_index]);
+    END IF;
+    IF continuation_flags[item_index] IS NOT TRUE THEN
+      is_full := free_bytes[first_index] <= 0;
+    END IF;
+    IF continuation_flags IS NOT NULL THEN
+      free_bytes[first_index] := free_bytes[first_index] - length(new_payloads[item_index])
+        - 1024 - coalesce(length(shared_suffixes[item_index]), 0);
+    END IF;
     access_errors[item_index] := coalesce(
       find_access_error(tenant_ids[item_index], key_ids[item_index]),
-      find_payload_limit_error(tenant_ids[item_index], payload_limits[item_index]));
+      CASE WHEN is_full THEN 'payload_limit' END);
   END LOOP;
   LOOP  -- Repeats only if a conflicting row has just been deleted.
     -- Starting a statement costs more than inserting a row, so the items share one.

@@ -34,6 +34,8 @@ DECLARE
                            ELSE get_month_bound(month_start, 1) END;
 BEGIN
   RETURN QUERY
+    WITH horizons AS (
+      SELECT id, get_scan_horizon('grants', id) AS horizon FROM unnest(tenant_ids) AS id)
     SELECT tenant_id,
            coalesce(sum(delivered) FILTER (WHERE is_in_month), 0)::bigint,
            coalesce(sum(committed) FILTER (WHERE is_in_month OR is_current), 0)::bigint,
@@ -45,15 +47,19 @@ BEGIN
         WHERE tenant_id = id AND span_seconds = 86400
           AND start_time >= month_start AND start_time < month_end) AS rollups
       UNION ALL
-      SELECT tenant_id, start_time, expert_calls, expert_calls, false
-      FROM posted_usage_deltas WHERE tenant_id = ANY (tenant_ids)
+      SELECT id, start_time, expert_calls, expert_calls, false
+      FROM unnest(tenant_ids) AS id, LATERAL (
+        SELECT * FROM posted_usage_deltas WHERE tenant_id = id OFFSET 0) AS deltas
       UNION ALL
-      SELECT tenant_id, allowances.month_start, 0, call_count, false
-      FROM allowances WHERE tenant_id = ANY (tenant_ids)
+      SELECT id, allowed.month_start, 0, call_count, false FROM horizons, LATERAL (
+        SELECT * FROM allowances
+        WHERE tenant_id = id AND transaction_id >= horizon OFFSET 0) AS allowed
       UNION ALL
       SELECT unbilled.*, true FROM (
-        SELECT request_id, max(token_count) AS granted_tokens FROM grants
-        WHERE tenant_id = ANY (tenant_ids) GROUP BY request_id) AS granted,
+        SELECT tenant_grants.* FROM horizons, LATERAL (
+          SELECT request_id, max(token_count) AS granted_tokens FROM grants
+          WHERE tenant_id = id AND transaction_id >= horizon
+          GROUP BY request_id OFFSET 0) AS tenant_grants OFFSET 0) AS granted,
       LATERAL (
         SELECT tenant_id,
                CASE WHEN created_time < current_start AND created_time < greatest(
@@ -86,65 +92,115 @@ BEGIN
     ON CONFLICT (tenant_id) DO UPDATE SET end_time = excluded.end_time;
 END $$;
 
--- Returns the capped tenants whose deliveries may have reached the cap in the month
+-- Returns those of the tenants whose deliveries may have reached their cap in the month
 -- from `period_start`. Summing every running request would take most of a second. An
 -- allowance shows that the grants are below the cap, and only the owner of an empty
--- grant, as under a new cap, delivers more.
-CREATE OR REPLACE FUNCTION list_tenants_near_cap(period_start bigint)
+-- grant, as under a new cap, delivers more. A tenant with a backlog of deltas is left to
+-- the check that follows their roll-up.
+CREATE OR REPLACE FUNCTION list_tenants_near_cap(tenant_ids bigint[], period_start bigint)
 RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  delta_horizon bigint := get_scan_horizon('usage_deltas');
 BEGIN
   RETURN ARRAY(
-    SELECT id FROM tenants, LATERAL (
-      SELECT coalesce(sum(call_count), 0) AS allowed_calls FROM allowances
-      WHERE tenant_id = tenants.id AND tenant_xmin = tenants.xmin) AS allowed
-    WHERE monthly_expert_calls >= 0 AND (
-      is_cap_reached OR allowed_calls = 0
-      OR id IN (SELECT tenant_id FROM grants WHERE token_count = 0 AND (
-                  SELECT ended_at IS NULL FROM streams WHERE streams.id = request_id))
-      OR monthly_expert_calls <= allowed_calls + (
-           SELECT sum(expert_calls) FROM usage_rollups WHERE tenant_id = tenants.id
-             AND span_seconds = 86400 AND start_time >= period_start)));
+    SELECT id FROM (
+      SELECT id FROM tenants, LATERAL (
+        SELECT coalesce(sum(call_count), 0) AS allowed_calls FROM allowances
+        WHERE tenant_id = tenants.id AND tenant_xmin = tenants.xmin
+          AND transaction_id >= (SELECT get_scan_horizon('grants', tenants.id))) AS allowed
+      WHERE id = ANY (tenant_ids) AND monthly_expert_calls >= 0 AND (
+        is_cap_reached OR allowed_calls = 0
+        OR id IN (SELECT tenant_id FROM grants WHERE token_count = 0 AND (
+                    SELECT ended_at IS NULL FROM streams WHERE streams.id = request_id))
+        OR monthly_expert_calls <= allowed_calls + (
+             SELECT sum(expert_calls) FROM usage_rollups WHERE tenant_id = tenants.id
+               AND span_seconds = 86400 AND start_time >= period_start))
+      OFFSET 0) AS near
+    WHERE (SELECT true FROM usage_deltas WHERE tenant_id = id AND transaction_id >= delta_horizon
+           OFFSET 1000 LIMIT 1) IS NULL);
 END $$;
 
--- Compares each cap with the deliveries of this month and, until it is final, of
--- the previous one, at most once a second.
-CREATE OR REPLACE FUNCTION update_caps() RETURNS void LANGUAGE plpgsql AS $$
+-- Compares the caps of the tenants with the deliveries of this month and, until it is
+-- final, of the previous one.
+CREATE OR REPLACE FUNCTION compare_caps(tenant_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   month_start bigint := get_month_start();
   previous_start bigint := get_month_bound(month_start, -1);
-  spending record;
+  changed_ids bigint[];
+  call_counts bigint[];
 BEGIN
-  UPDATE tenant_maintenance SET caps_updated_at = now()
-    WHERE caps_updated_at NOT BETWEEN now() - interval '1 s' AND now()
-      AND EXISTS (SELECT FROM tenants WHERE monthly_expert_calls >= 0);
-  IF NOT FOUND THEN RETURN; END IF;
   IF (SELECT final_time FROM usage_detail) < month_start THEN
     -- In the order in which issue_grants() locks them.
     PERFORM close_past_months(tenant)
-    FROM sum_spending(list_tenants_near_cap(previous_start), previous_start)
+    FROM sum_spending(list_tenants_near_cap(ARRAY(
+      SELECT id FROM unnest(tenant_ids) AS id
+      WHERE (SELECT end_time >= month_start FROM capped_months WHERE tenant_id = id) IS NOT TRUE),
+      previous_start), previous_start)
     WHERE (SELECT monthly_expert_calls BETWEEN 0 AND delivered_calls
            FROM tenants WHERE id = tenant)
     ORDER BY tenant;
   END IF;
-  FOR spending IN
-    SELECT * FROM sum_spending(list_tenants_near_cap(month_start), month_start)
+  SELECT array_agg(tenant), array_agg(delivered_calls) INTO changed_ids, call_counts
+    FROM sum_spending(list_tenants_near_cap(tenant_ids, month_start), month_start)
     WHERE (SELECT is_cap_reached <> (monthly_expert_calls BETWEEN 0 AND delivered_calls)
-           FROM tenants WHERE id = tenant)
-  LOOP
-    UPDATE tenants
-      SET is_cap_reached = monthly_expert_calls BETWEEN 0 AND spending.delivered_calls
-      WHERE id = spending.tenant;
-  END LOOP;
+           FROM tenants WHERE id = tenant);
+  IF changed_ids IS NULL THEN RETURN; END IF;
+  -- One statement, because each one writes tenant_version.
+  UPDATE tenants SET is_cap_reached = monthly_expert_calls
+      BETWEEN 0 AND call_counts[array_position(changed_ids, id)]
+    WHERE id = ANY (changed_ids);
+END $$;
+
+-- Compares the caps of up to `row_limit` tenants of each kind: those that were at their cap
+-- when the month began and, at most once a second, those with new usage and the next ones
+-- of all. Returns true if some of the first two kinds remain.
+CREATE OR REPLACE FUNCTION update_caps(row_limit integer DEFAULT 2000)
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  state tenant_maintenance := (SELECT tenant_maintenance FROM tenant_maintenance);
+  lifted_ids bigint[] := '{}';
+  pending_ids bigint[] := '{}';
+  visited_ids bigint[] := '{}';
+BEGIN
+  IF NOT EXISTS (SELECT FROM tenants WHERE monthly_expert_calls >= 0) THEN RETURN false; END IF;
+  IF state.lifted_month <> get_month_start() THEN state.lift_cursor := 0; END IF;
+  IF state.lift_cursor IS NOT NULL THEN
+    lifted_ids := ARRAY(SELECT id FROM tenants WHERE id > state.lift_cursor
+                          AND monthly_expert_calls >= 0 AND is_cap_reached
+                        ORDER BY id LIMIT row_limit);
+  END IF;
+  IF state.caps_updated_at NOT BETWEEN now() - interval '1 s' AND now() THEN
+    WITH checks AS (
+      DELETE FROM pending_cap_checks
+        WHERE ctid = ANY (ARRAY(SELECT ctid FROM pending_cap_checks LIMIT row_limit))
+        RETURNING tenant_id)
+    SELECT coalesce(array_agg(tenant_id), '{}') INTO pending_ids FROM checks;
+    IF cardinality(pending_ids) < row_limit THEN
+      visited_ids := ARRAY(SELECT id FROM tenants
+                           WHERE id > state.cap_cursor AND monthly_expert_calls >= 0
+                           ORDER BY id LIMIT row_limit);
+      state.cap_cursor := coalesce(visited_ids[row_limit], 0);
+      state.caps_updated_at := now();
+    END IF;
+  ELSIF state.lift_cursor IS NULL THEN
+    RETURN false;
+  END IF;
+  PERFORM compare_caps(lifted_ids || pending_ids || visited_ids);
+  UPDATE tenant_maintenance SET caps_updated_at = state.caps_updated_at,
+    cap_cursor = state.cap_cursor, lifted_month = get_month_start(),
+    lift_cursor = lifted_ids[row_limit];
+  RETURN row_limit IN (cardinality(lifted_ids), cardinality(pending_ids));
 END $$;
 
 -- Brings grants and the tenants' states in line with restored rows.
 CREATE OR REPLACE FUNCTION rebuild_budgets() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  DELETE FROM scan_horizons;
   DELETE FROM allowances;
   DELETE FROM grants WHERE NOT EXISTS (SELECT FROM requests WHERE id = request_id);
   UPDATE grants SET tenant_id = requests.tenant_id FROM requests
     WHERE id = request_id AND grants.tenant_id <> requests.tenant_id;
   PERFORM open_grants(ARRAY(SELECT id FROM streams WHERE ended_at IS NULL));
   UPDATE tenant_maintenance SET caps_updated_at = '-infinity';
-  PERFORM update_caps();
+  PERFORM compare_caps(ARRAY(SELECT id FROM tenants));
 END $$;

@@ -8,15 +8,18 @@
 -- Returns false if no unlocked allowance has `calls`.
 CREATE OR REPLACE FUNCTION draw_allowance(tenant bigint, calls bigint)
 RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  row_id tid;
 BEGIN
-  UPDATE allowances SET call_count = call_count - calls
-    WHERE tenant_id = tenant AND id = (
-      SELECT id FROM allowances
-      WHERE tenant_id = tenant AND call_count >= calls
-        AND month_start <= get_month_start()
-        AND tenant_xmin = (SELECT xmin FROM tenants WHERE id = tenant)
-      LIMIT 1 FOR UPDATE SKIP LOCKED);
-  RETURN FOUND;
+  SELECT ctid INTO row_id FROM allowances
+    WHERE tenant_id = tenant AND transaction_id >= (SELECT get_scan_horizon('grants', tenant))
+      AND call_count >= calls AND month_start <= get_month_start()
+      AND tenant_xmin = (SELECT xmin FROM tenants WHERE id = tenant)
+    ORDER BY transaction_id DESC LIMIT 1 FOR UPDATE SKIP LOCKED;
+  IF NOT FOUND THEN RETURN false; END IF;
+  UPDATE allowances SET call_count = call_count - calls, transaction_id = DEFAULT
+    WHERE ctid = row_id;
+  RETURN true;
 END $$;
 
 CREATE OR REPLACE FUNCTION raise_grant(item grant_request, new_count integer,
@@ -25,6 +28,26 @@ RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE grants SET token_count = greatest(token_count, new_count), cap = tenant_cap
     WHERE request_id = item.request_id AND epoch = item.epoch;
+END $$;
+
+-- Deletes the unlocked allowances, and advances the tenant's horizon once it lags by 1,000
+-- transactions. Requires the lock of the tenant's budget.
+CREATE OR REPLACE FUNCTION release_allowances(tenant bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  horizon bigint := get_scan_horizon('grants', tenant);
+  new_horizon bigint := get_oldest_writer_id();
+BEGIN
+  DELETE FROM allowances WHERE ctid = ANY (ARRAY(
+    SELECT ctid FROM allowances WHERE tenant_id = tenant AND transaction_id >= horizon
+    FOR UPDATE SKIP LOCKED));
+  IF new_horizon < horizon + 1000 THEN RETURN; END IF;
+  new_horizon := least(
+    new_horizon,
+    (SELECT min(transaction_id) FROM grants
+     WHERE tenant_id = tenant AND transaction_id >= horizon),
+    (SELECT min(transaction_id) FROM allowances
+     WHERE tenant_id = tenant AND transaction_id >= horizon));
+  IF new_horizon > horizon THEN PERFORM set_scan_horizon('grants', tenant, new_horizon); END IF;
 END $$;
 
 -- Requires the lock of the tenant's budget. Gives each item a share of the rest,
@@ -52,8 +75,7 @@ BEGIN
     FROM tenants WHERE id = tenant;
   -- The cap has just been removed. The owners renew their grants.
   IF settings.cap < 0 THEN RETURN NULL; END IF;
-  DELETE FROM allowances WHERE tenant_id = tenant AND id = ANY (ARRAY(
-    SELECT id FROM allowances WHERE tenant_id = tenant FOR UPDATE SKIP LOCKED));
+  PERFORM release_allowances(tenant);
   SELECT * INTO spending FROM sum_spending(ARRAY[tenant], get_month_start());
   free_calls := settings.cap - spending.committed_calls;
   FOR item IN SELECT * FROM unnest(items) ORDER BY delivery_number LOOP
@@ -130,6 +152,7 @@ BEGIN
       END LOOP;
     ELSIF is_accept AND EXISTS (
         SELECT FROM allowances WHERE tenant_id = batch.tenant_id
+          AND transaction_id >= (SELECT get_scan_horizon('grants', batch.tenant_id))
           AND exclusive_until - clock_timestamp() BETWEEN '0' AND '1 s'
           AND tenant_xmin = (SELECT xmin FROM tenants WHERE id = batch.tenant_id)) THEN
       tenant_items := batch.items;

@@ -91,48 +91,53 @@ CREATE OR REPLACE FUNCTION renew_grants(
 RETURNS TABLE (item_number bigint, is_cap_reached boolean, granted_tokens integer)
 LANGUAGE plpgsql AS $$
 DECLARE
-  item record;
-  stream streams;
-  request requests;
-  tenant_cap bigint;
-  owned_numbers bigint[] := '{}';
-  items grant_request[] := '{}';
+  owned_numbers bigint[];
+  uncapped_numbers bigint[];
+  capped_numbers bigint[];
+  items grant_request[];
   reached_ids text[];
 BEGIN
   PERFORM require_replication();
-  FOR item IN
-    SELECT * FROM unnest(ids, epochs, delivery_numbers, sent_counts, required_counts,
-                         max_counts)
-      WITH ORDINALITY AS listed (id, epoch, delivery_number, sent_count,
-                                 required_count, max_count, number)
-    ORDER BY id COLLATE "C"
-  LOOP
-    SELECT * INTO stream FROM streams WHERE id = item.id FOR UPDATE;
-    IF stream.epoch IS DISTINCT FROM item.epoch OR stream.lease_id IS NULL THEN
-      UPDATE grants SET renewal_number = call_number,
-          token_count = least(token_count, item.sent_count)
-        WHERE request_id = item.id AND epoch = item.epoch AND renewal_number < call_number;
-      CONTINUE;
-    END IF;
-    SELECT * INTO request FROM requests WHERE id = item.id;
-    SELECT monthly_expert_calls INTO tenant_cap FROM tenants WHERE id = request.tenant_id;
-    owned_numbers := owned_numbers || item.number;
-    IF tenant_cap < 0 THEN
-      DELETE FROM grants WHERE request_id = item.id AND epoch = item.epoch;
-      CONTINUE;
-    END IF;
-    PERFORM open_grants(ARRAY[item.id]);
-    -- The request's other owners have already reserved their positions.
+  PERFORM FROM streams WHERE id = ANY (ids) ORDER BY id FOR UPDATE;
+  SELECT coalesce(array_agg(number), '{}'), array_agg(number) FILTER (WHERE tenant_cap < 0),
+         array_agg(number) FILTER (WHERE tenant_cap >= 0)
+    INTO owned_numbers, uncapped_numbers, capped_numbers
+    FROM unnest(ids, epochs) WITH ORDINALITY AS listed (id, epoch, number), LATERAL (
+      SELECT (SELECT monthly_expert_calls FROM tenants WHERE id = tenant_id)
+      FROM streams JOIN requests USING (id)
+      WHERE id = listed.id AND epoch = listed.epoch AND lease_id IS NOT NULL
+      OFFSET 0) AS owned (tenant_cap);
+  IF cardinality(owned_numbers) < cardinality(ids) THEN
+    UPDATE grants SET renewal_number = call_number, token_count = least(token_count, sent_count)
+      FROM unnest(ids, epochs, sent_counts)
+             WITH ORDINALITY AS listed (id, epoch, sent_count, number), LATERAL (
+        SELECT ctid AS row_id FROM grants
+        WHERE request_id = listed.id AND epoch = listed.epoch OFFSET 0) AS old_row
+      WHERE ctid = row_id AND renewal_number < call_number AND number <> ALL (owned_numbers);
+  END IF;
+  IF uncapped_numbers IS NOT NULL THEN
+    DELETE FROM grants WHERE ctid = ANY (ARRAY(
+      SELECT (SELECT ctid FROM grants WHERE request_id = ids[number] AND epoch = epochs[number])
+      FROM unnest(uncapped_numbers) AS number));
+  END IF;
+  PERFORM open_grants(ARRAY(SELECT ids[number] FROM unnest(capped_numbers) AS number));
+  WITH lowered AS (
     UPDATE grants SET renewal_number = call_number, renewed_at = now(), cap = tenant_cap,
-        token_count = greatest(
-          item.sent_count, count_recorded_tokens(request, stream),
-          (SELECT max(least(token_count, item.max_count)) FROM grants
-           WHERE request_id = item.id AND epoch <> item.epoch AND cap <= tenant_cap))
-      WHERE request_id = item.id AND epoch = item.epoch AND renewal_number < call_number;
-    CONTINUE WHEN NOT FOUND;
-    items := items || ROW(item.id, item.epoch, item.delivery_number, item.required_count,
-                          greatest(item.max_count, item.required_count))::grant_request;
-  END LOOP;
+        -- The request's other owners have already reserved their positions.
+        token_count = greatest(sent_counts[number], recorded_count, (
+          SELECT max(least(token_count, max_counts[number])) FROM grants AS other
+          WHERE request_id = grants.request_id AND epoch <> grants.epoch AND cap <= tenant_cap))
+      FROM unnest(capped_numbers) AS number, LATERAL (
+        SELECT (SELECT ctid FROM grants WHERE request_id = id AND epoch = streams.epoch),
+               count_recorded_tokens(requests, streams),
+               (SELECT monthly_expert_calls FROM tenants WHERE id = tenant_id)
+        FROM streams JOIN requests USING (id) WHERE id = ids[number]
+        OFFSET 0) AS old_row (row_id, recorded_count, tenant_cap)
+      WHERE ctid = row_id AND renewal_number < call_number
+      RETURNING number, request_id, epoch)
+  SELECT array_agg(ROW(request_id, epoch, delivery_numbers[number], required_counts[number],
+                       greatest(max_counts[number], required_counts[number]))::grant_request)
+    INTO items FROM lowered;
   reached_ids := ARRAY(SELECT request_id
                        FROM issue_grants(items, false), unnest(tenant_items)
                        WHERE denial = 'cap_reached');
@@ -157,7 +162,7 @@ BEGIN
   IF cardinality(lease_ids) = 0 THEN RETURN; END IF;
   UPDATE grants SET token_count = 0 WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM grants WHERE lease_id = ANY (lease_ids) AND token_count > 0
-    FOR UPDATE SKIP LOCKED));
+    LIMIT 20000 FOR UPDATE SKIP LOCKED));
 END $$;
 
 -- Requires that the counts of the lease are final.
@@ -171,13 +176,17 @@ BEGIN
 END $$;
 
 -- Releases the grants of lost owners, once they are `duration` old and their
--- ownership is superseded or its resume window has passed.
+-- ownership is superseded or its resume window has passed. Returns their number.
 CREATE OR REPLACE FUNCTION expire_grants(duration interval, row_limit integer)
-RETURNS void LANGUAGE plpgsql AS $$
+RETURNS integer LANGUAGE plpgsql AS $$
+DECLARE
+  row_count integer;
 BEGIN
   DELETE FROM grants WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM grants WHERE renewed_at < now() - duration AND (
       SELECT lease_id FROM streams
       WHERE id = request_id AND streams.epoch = grants.epoch) IS NULL
     LIMIT row_limit FOR UPDATE SKIP LOCKED));
+  GET DIAGNOSTICS row_count = ROW_COUNT;
+  RETURN row_count;
 END $$;

@@ -39,8 +39,9 @@ BEGIN
     PERFORM advance_tenant_ids();
   END IF;
   PERFORM log_tenant_change(NULL);
+  -- A gateway that is further behind, as a new month could make it, reads all tenants.
   DELETE FROM tenant_changes
-    WHERE number < (SELECT max(number) - 10000 FROM tenant_changes);
+    WHERE number < (SELECT max(number) - 100000 FROM tenant_changes);
   RETURN NULL;
 END $$;
 
