@@ -1,6 +1,7 @@
 // The transitions of OwnershipMachine that renew an owner's grant.
 
 #include <algorithm>
+#include <utility>
 
 #include "gateway/request/ownership_machine.h"
 #include "gateway/request_errors.h"
@@ -31,14 +32,16 @@ void OwnershipMachine::Handle(TokensWritten event) {
   written_count_ = event.token_count;
 }
 
+// A grant stays valid under a higher cap.
 void OwnershipMachine::Handle(TenantUpdated event) {
-  if (event.monthly_expert_calls == tenant_.monthly_expert_calls &&
-      event.is_cap_reached == tenant_.is_cap_reached) {
-    return;
-  }
-  tenant_.monthly_expert_calls = event.monthly_expert_calls;
-  tenant_.is_cap_reached = event.is_cap_reached;
-  is_grant_stale_ = event.monthly_expert_calls != kUnlimited;
+  const int64_t old_cap =
+      std::exchange(tenant_.monthly_expert_calls, event.monthly_expert_calls);
+  const bool was_cap_reached =
+      std::exchange(tenant_.is_cap_reached, event.is_cap_reached);
+  is_grant_stale_ = event.monthly_expert_calls != kUnlimited &&
+                    (is_grant_stale_ || old_cap == kUnlimited ||
+                     event.monthly_expert_calls < old_cap ||
+                     (event.is_cap_reached && !was_cap_reached));
 }
 
 // A stream renews when it has written its last granted token, so the commit
@@ -65,6 +68,7 @@ void OwnershipMachine::ReleaseUnsentGrant(Superseded& follower) {
     return;
   }
   const int sent_count = CountSentTokens(follower);
+  follower.is_grant_denied = false;  // Only the ledger can answer Aborted.
   StartRenewal(follower, {sent_count, sent_count, sent_count});
 }
 
@@ -83,6 +87,9 @@ void OwnershipMachine::Handle(GrantPermitted /*event*/) {
 void OwnershipMachine::StartRenewal(OpenOwnership& open, GrantRequest request) {
   is_grant_stale_ = false;
   open.renewal = OpenOwnership::Renewal::kInFlight;
+  request.tenant_id = tenant_.id;
+  request.is_repeat = std::exchange(open.is_grant_denied, false) &&
+                      open.granted_count == request.sent_token_count;
   open.granted_count = request.sent_token_count;
   actions_.emplace_back(RenewGrant{open.ownership, request});
 }
@@ -105,6 +112,7 @@ void OwnershipMachine::Handle(const GrantReturned& event) {
     owner->grant_wait_start_time.reset();
     return;
   }
+  owner->is_grant_denied = grant.ok();
   DelayRenewal(*owner);
   if (is_cancel_requested_ || has_output_ended_) return;
   const Duration timeout =

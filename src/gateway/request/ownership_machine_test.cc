@@ -437,6 +437,36 @@ TEST_F(OwnershipMachineTest, NewCapSuspendsTheGrantUntilItIsRenewed) {
   EXPECT_TRUE(FindAction<StartGrantDelay>());
 }
 
+TEST_F(OwnershipMachineTest, OnlyALowerOrReachedCapRenewsAGrant) {
+  OwnNewRequest(5);
+  Handle(TenantUpdated{1000});
+  Handle(GrantReturned{Grant{9}});
+
+  for (const auto& [update, is_renewed] :
+       {std::pair{TenantUpdated{2000}, false},
+        {{1999}, true},
+        {{1999, /*is_cap_reached=*/true}, true},
+        {{1999, /*is_cap_reached=*/false}, false}}) {
+    Handle(update);
+    ASSERT_EQ(FindAction<RenewGrant>() != nullptr, is_renewed);
+    if (is_renewed) Handle(GrantReturned{Grant{9}});
+  }
+}
+
+TEST_F(OwnershipMachineTest, OnlyARenewalAfterADenialIsARepeat) {
+  OwnCappedRequest(/*granted_count=*/3, /*token_count=*/5);
+  Handle(TokensWritten{3});
+  EXPECT_FALSE(GetAction<RenewGrant>().request.is_repeat);
+
+  Handle(GrantReturned{Grant{3, GrantDenial::kCapReserved}});
+  Handle(GrantDelayElapsed{});
+  EXPECT_TRUE(GetAction<RenewGrant>().request.is_repeat);
+
+  Handle(GrantReturned{absl::UnavailableError("")});
+  Handle(GrantDelayElapsed{});
+  EXPECT_FALSE(GetAction<RenewGrant>().request.is_repeat);
+}
+
 TEST_F(OwnershipMachineTest, CapThatIsSetDuringTheClaimRenewsItsGrant) {
   StartAccept();
   Handle(OutputChanged{5});

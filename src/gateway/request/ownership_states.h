@@ -27,6 +27,7 @@ struct OpenOwnership {
   int checkpoint_count = 0;  // The tokens of its last checkpoint.
   // Stays kInFlight once the ledger has answered Aborted, which is final.
   Renewal renewal = Renewal::kIdle;
+  bool is_grant_denied = false;  // By the ledger, in the last renewal.
 };
 
 struct LookingUp {

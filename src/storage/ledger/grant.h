@@ -4,6 +4,8 @@
 #include <limits>
 #include <optional>
 
+#include "storage/ledger/tenant.h"
+
 // A tenant with a monthly cap reserves expert calls in the ledger before they
 // are delivered, so its billed and reserved calls exceed the cap by less than
 // one delivery: one token of a stream, or a whole response body.
@@ -34,6 +36,9 @@ struct GrantRequest {
   int sent_token_count = 0;
   int required_token_count = 0;  // The end of the next delivery.
   int max_token_count = 0;       // The most that the owner can use.
+  TenantId tenant_id = 0;
+  // The ledger has denied the last request, so this one releases nothing.
+  bool is_repeat = false;
 };
 
 }  // namespace moeserve

@@ -281,6 +281,50 @@ TEST_F(GrantTest, GroupOfRenewalsIsOneDelivery) {
                                    (Grant{0, GrantDenial::kCapReserved})));
 }
 
+TEST_F(GrantTest, RenewalsHaveBoundedCallsInWhichTenantsAlternate) {
+  Gateway& gateway = AddGateway();
+  const Ownership owner = Accept(gateway);
+  std::vector<TenantId> answered_tenants;
+  const auto renew = [&](const Ownership& ownership, TenantId tenant_id) {
+    gateway.ledger->RenewGrant(
+        ownership, {0, 1, 1, tenant_id},
+        [&, tenant_id](const auto&) { answered_tenants.push_back(tenant_id); });
+  };
+
+  for (int index = 0; index < 5000; ++index) renew({"unknown", index}, 1);
+  renew(owner, tenant_id_);
+  ASSERT_TRUE(RunUntil([&] { return answered_tenants.size() == 5001; }));
+  EXPECT_LE(std::ranges::find(answered_tenants, tenant_id_) -
+                answered_tenants.begin(),
+            2);
+  renew(owner, tenant_id_);
+
+  ASSERT_TRUE(RunUntil([&] { return answered_tenants.size() == 5002; }));
+  // The first renewal and the last one have a call of their own.
+  EXPECT_EQ(QueryInteger("SELECT renewal_number FROM grants"), 7);
+}
+
+TEST_F(GrantTest, DeniedRepeatAnswersTheQueuedRepeatsOfItsTenant) {
+  Gateway& gateway = AddGateway();
+  std::vector<Ownership> owners(20);
+  std::ranges::generate(owners, [&] { return Accept(gateway); });
+  SetCap(1);
+  std::vector<Grant> grants;
+  const auto renew = [&](const Ownership& ownership, bool is_repeat) {
+    gateway.ledger->RenewGrant(
+        ownership, {1, 2, kMaxTokens, tenant_id_, is_repeat},
+        [&](const auto& grant) { grants.push_back(grant.value()); });
+  };
+
+  for (const Ownership& owner : std::span(owners).first(19)) renew(owner, true);
+  renew(owners.back(), false);
+
+  ASSERT_TRUE(RunUntil([&] { return grants.size() == owners.size(); }));
+  EXPECT_THAT(grants, testing::Each(Grant{1, GrantDenial::kCapReserved}));
+  EXPECT_EQ(
+      QueryInteger("SELECT count(*) FROM grants WHERE renewal_number > 0"), 2);
+}
+
 TEST_F(GrantTest, LateOrRepeatedRenewalChangesNothing) {
   const Ownership owner = *AcceptOne().ownership;
   EXPECT_EQ(Renew(owner, {0, 50, 50}, 2).token_count(), 50);

@@ -201,10 +201,13 @@ void LedgerLoad::RenewGrant(const Stream& stream) {
   ++results_.renewal_count;
   const int sent_count = stream.delivered_count;
   stream.ledger->RenewGrant(
-      stream.ownership, {sent_count, sent_count + 1, kLoadMaxTokens},
+      stream.ownership,
+      {sent_count, sent_count + 1, kLoadMaxTokens, stream.query->tenant_id,
+       stream.is_denied},
       [this, renewed = stream](const absl::StatusOr<Grant>& grant) mutable {
         if (grant.ok() && grant->denial == GrantDenial::kCapReached)
           return Settle(renewed, {.status = RequestStatus::kFailed});
+        renewed.is_denied = grant.ok() && grant->denial;
         if (grant.ok() && !grant->denial) {
           renewed.granted_count = grant->token_count;
           return ScheduleDelivery(renewed);

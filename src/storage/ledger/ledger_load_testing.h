@@ -56,6 +56,7 @@ class LedgerLoad {
     int delivered_count = 0;
     int granted_count = 0;
     int next_count = 1;  // Delivered at the next step.
+    bool is_denied = false;
     std::shared_ptr<const PrefixQuery> query;
   };
 

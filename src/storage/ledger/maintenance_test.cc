@@ -33,10 +33,10 @@ class MaintenanceTest : public LedgerTest {
 
   // Adds deltas of one expert call from two hours ago.
   void AddDeltas(int row_count) {
-    RunScript(fmt::format(
-        "INSERT INTO usage_deltas SELECT {}, {}, 1, 0, 0, 0, 1 "
-        "FROM generate_series(1, {})",
-        tenant_id_, old_period_.end_time.value() - 1, row_count));
+    RunScript(
+        fmt::format("INSERT INTO usage_deltas SELECT {}, {}, 1, 0, 0, 0, 1 "
+                    "FROM generate_series(1, {})",
+                    tenant_id_, old_period_.end_time.value() - 1, row_count));
   }
 
   void AddCappedTenants(int tenant_count) {
@@ -58,7 +58,9 @@ class MaintenanceTest : public LedgerTest {
   // Returns the index entries and rows of `table`, dead ones included, that
   // `statement` reads. A sequential scan counts as a million.
   int64_t CountReads(std::string_view table, std::string_view statement) {
-    EXPECT_OK(OpenLedger(options_.url).value().ExecuteScript(fmt::format(R"(
+    EXPECT_OK(OpenLedger(options_.url)
+                  .value()
+                  .ExecuteScript(fmt::format(R"(
       CREATE OR REPLACE VIEW read_count AS
         SELECT 1000000 * pg_stat_get_xact_numscans('{0}'::regclass)
                + sum(pg_stat_get_xact_tuples_returned(indexrelid))::bigint AS count
@@ -66,7 +68,7 @@ class MaintenanceTest : public LedgerTest {
       DROP TABLE IF EXISTS reads;
       {1};
       SELECT * INTO reads FROM read_count)",
-                                                                         table, statement)));
+                                             table, statement)));
     return QueryInteger("SELECT count FROM reads");
   }
 
@@ -175,8 +177,8 @@ TEST_F(MaintenanceTest, BudgetReadsFewDeadGrantsAndAllowances) {
 }
 
 TEST_F(MaintenanceTest, HorizonOfATenantKeepsItsOldGrant) {
-  ASSERT_OK(UpdateTenant(*connection_,
-                         {.name = "a", .monthly_expert_calls = 1}));
+  ASSERT_OK(
+      UpdateTenant(*connection_, {.name = "a", .monthly_expert_calls = 1}));
   const auto accept_request = [this] {
     const AcceptItem item{MakeRequest()};
     return AcceptRequests(/*lease_id=*/1, *connection_, {&item, 1})
