@@ -1,7 +1,7 @@
 #include "gateway/body_responder.h"
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
+#include <functional>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -12,45 +12,19 @@
 namespace moeserve {
 namespace {
 
-// Formatting this many tokens and logprobs takes about 1 ms.
-constexpr int64_t kMaxInlineEntryCount = 4096;
+// Formatting this many entries takes about 0.2 ms.
+constexpr int64_t kMaxInlineEntryCount = 2048;
 constexpr Duration kMinSettlementWait = std::chrono::milliseconds(700);
-constexpr Duration kMaxMemoryWait = std::chrono::seconds(60);
+// A cancelled request gets its body if that can start within this time.
+constexpr Duration kMaxCancelledMeasurementTime =
+    std::chrono::milliseconds(300);
 
 }  // namespace
-
-// A copy of the runners' output, which another thread can format.
-struct BodyResponder::Output {
-  void FormatBody(const Tokenizer& tokenizer) {
-    const Duration start_time = GetThreadCpuTime();
-    const auto prompt_tokens = std::exchange(tokens, {});  // Freed here.
-    std::vector<PromptOutput> outputs;
-    outputs.reserve(requests.size());
-    for (const GenerationRequest& request : requests) {
-      outputs.push_back({&request, prompt_tokens[outputs.size()]});
-      token_counts.push_back(outputs.back().tokens.size());
-    }
-    body = FormatResponseBody(tokenizer, options, header, outputs, usage);
-    cpu_time = GetThreadCpuTime() - start_time;
-  }
-
-  ResponseOptions options;
-  ResponseHeader header;
-  std::vector<GenerationRequest> requests;
-  std::vector<std::vector<SampledToken>> tokens;
-  TokenUsage usage;
-  int64_t token_count = 0;       // With each copy of a prompt.
-  int64_t free_token_count = 0;  // No quota has paid for these.
-  // The results of FormatBody().
-  FormattedBody body;
-  std::vector<size_t> token_counts;
-  Duration cpu_time{};
-};
 
 BodyResponder::BodyResponder(RequestContext& context, Setup setup)
     : Responder(context.event_loop, std::move(setup)),
       context_(context),
-      delivery_maps_(runners().size()) {}
+      prompts_(runners().size()) {}
 
 void BodyResponder::Advance() {
   const auto has_ended = [](const std::shared_ptr<RequestRunner>& runner) {
@@ -68,30 +42,15 @@ void BodyResponder::Advance() {
     unsent_error_ = FindError();
     if (unsent_error_) {
       SettleRequests(unsent_error_);
-    } else if (ClaimRequests() && std::ranges::all_of(runners(), has_ended) &&
-               TryReserveMemory(body_size_ ? *body_size_ : EstimateSize())) {
+    } else if (ClaimRequests() && std::ranges::all_of(runners(), has_ended)) {
       StartFormatting();
     }
   }
-  if (state_ == State::kFormatting && formatted_output_) {
-    formatter_.reset();
-    const int64_t byte_count = std::ssize(formatted_output_->body.json);
-    unsent_error_ = FindError();
-    if (!unsent_error_)
-      unsent_error_ = context_.body_budget.FindSizeError(byte_count);
-    if (unsent_error_) {
-      SettleRequests(unsent_error_);
-    } else if (TryReserveMemory(byte_count)) {
-      SendBody(*std::exchange(formatted_output_, nullptr));
-    } else if (state_ == State::kFormatting) {
-      // It waits without the body, and formats that again.
-      formatted_output_ = nullptr;
-      body_size_ = byte_count;
-      state_ = State::kGenerating;
-    }
-  }
-  if (state_ == State::kFlushing) SettleDeliveredCancels();
-  if (state_ == State::kFlushing && PollFlush(*end_offset_)) {
+  if (state_ == State::kMeasuring) EndMeasurementIfInterrupted();
+  if (formatter_ && is_backlog_turn()) ContinueFormatting();
+  if (formatter_ && CanWrite()) ScheduleAdvance(/*is_backlog=*/true);
+  if (state_ == State::kSending) SettleDeliveredCancels();
+  if (state_ == State::kSending && PollFlush(*end_offset_)) {
     const bool is_delivered = exchange().GetDeliveredOffset() >= *end_offset_;
     SettleRequests(is_delivered ? std::nullopt : FindError());
   }
@@ -104,9 +63,7 @@ void BodyResponder::Advance() {
 // The exchange is normally held until the settlement, so that the connection's
 // next request sees the bill. A slow ledger must not hold it for long.
 void BodyResponder::HandleTick() {
-  if (memory_wait_start_time_ && state_ < State::kFlushing)
-    AdvanceUnlessFinished();
-  if (state_ == State::kFlushing) {
+  if (state_ == State::kSending) {
     for (size_t index = 0; index < runners().size(); ++index) {
       if (runners()[index]->is_ending()) continue;
       runners()[index]->Checkpoint(CountDeliveredTokens(index));
@@ -114,113 +71,102 @@ void BodyResponder::HandleTick() {
     if (HasPendingCancel()) AdvanceUnlessFinished();
   }
   if (state_ == State::kSettling && end_offset_ &&
-      Clock::now() - settlement_start_time_ >= kMinSettlementWait) {
+      Clock::now() - state_start_time_ >= kMinSettlementWait) {
     ReleaseExchange();
   }
 }
 
-bool BodyResponder::TryReserveMemory(int64_t byte_count) {
-  if (memory_.TryReserve(byte_count)) return true;
-  if (!memory_wait_start_time_) memory_wait_start_time_ = Clock::now();
-  // The prompts of an array are settled one by one, and keep their response.
-  if (runners().size() == 1 && runners().front()->is_cancel_requested()) {
-    unsent_error_ = MakeCancelledError(runners().front()->content().header.id);
-    SettleRequests(/*error=*/std::nullopt);
-  } else if (Clock::now() >= *memory_wait_start_time_ + kMaxMemoryWait) {
-    unsent_error_ = MakeUnavailableError(
-        "overloaded", "the gateway's memory for large responses is full");
-    SettleRequests(unsent_error_);
-  }
-  return false;
-}
-
-int64_t BodyResponder::EstimateSize() const {
-  int64_t byte_count = 0;
-  for (const auto& runner : runners()) {
-    const RequestContent& content = runner->content();
-    byte_count += EstimateBodySize(content.generation, content.options,
-                                   runner->deliverable_count());
-  }
-  return byte_count;
-}
-
 void BodyResponder::StartFormatting() {
-  state_ = State::kFormatting;
-  const RequestContent& content = runners().front()->content();
-  const auto output =
-      std::make_shared<Output>(Output{content.options, content.header});
-  TokenUsage& usage = output->usage;
+  TokenUsage usage;
+  std::vector<PromptOutput> outputs;
   for (const auto& runner : runners()) {
     const TokenSource& source = runner->source();
-    std::vector<SampledToken>& tokens = output->tokens.emplace_back();
-    while (std::ssize(tokens) < runner->deliverable_count()) {
-      tokens.push_back(source.GetToken(tokens.size()));
-    }
     const GenerationRequest& request = runner->content().generation;
-    output->requests.push_back(request);
-    const int64_t copied_count =
-        content.options.echo || content.options.prompt_logprob_count
-            ? request.choice_count * request.prompt.size()
-            : 0;
-    output->token_count += tokens.size() + copied_count;
-    output->free_token_count +=
-        std::min(tokens.size(), source.recorded_token_count()) + copied_count -
-        (request.prompt_logprob_count ? request.prompt.size() : 0);
+    const int token_count = runner->deliverable_count();
+    prompts_[outputs.size()].token_count = token_count;
+    outputs.push_back({&request, token_count,
+                       std::bind_front(&TokenSource::GetToken, &source)});
+    cost_.AddPrompt(request, runner->content().options, token_count,
+                    source.recorded_token_count());
     const BillingRates rates = GetBillingRates(context_.config, request);
     usage.prompt_tokens += request.prompt.size();
     usage.cached_tokens += *source.cached_token_count();
-    usage.completion_tokens += rates.CountCompletionTokens(tokens.size());
+    usage.completion_tokens += rates.CountCompletionTokens(token_count);
     usage.expert_calls += rates.CountCalls(
-        request.prompt.size(), *source.cached_token_count(), tokens.size());
+        request.prompt.size(), *source.cached_token_count(), token_count);
   }
-  const int logprob_count =
-      content.generation.sampling.top_logprob_count.value_or(0) +
-      content.options.prompt_logprob_count.value_or(0);
-  if (output->token_count * (1 + logprob_count) <= kMaxInlineEntryCount) {
-    output->FormatBody(context_.tokenizer);
-    return TakeFormattedOutput(output);
-  }
-  const auto format_body = [this, weak_self = weak_from_this(), output,
-                            &context = context_](int /*task_index*/) {
-    output->FormatBody(context.tokenizer);
-    boost::asio::post(context.event_loop, [this, weak_self, output] {
-      if (weak_self.expired()) return;
-      TakeFormattedOutput(output);
-      AdvanceUnlessFinished();
-    });
-  };
-  formatter_.emplace(1, "formatter");
-  formatter_->Submit({.task_count = 1, .run_task = format_body});
+  const RequestContent& content = runners().front()->content();
+  formatter_.emplace(context_.tokenizer, content.options, content.header,
+                     std::move(outputs), usage);
+  state_ = State::kMeasuring;
+  state_start_time_ = Clock::now();
+  // The usual body has one piece, and waits for no turn.
+  if (cost_.entry_count > kMaxInlineEntryCount) return;
+  thread_local ResponsePiece piece;
+  RunCharged([this] {
+    formatter_->ReadPiece(exchange().GetMaxPieceSize(), piece);
+    body_size_ = piece.bytes.size();
+    if (formatter_->is_finished()) SendPiece(piece);
+  });
 }
 
-void BodyResponder::TakeFormattedOutput(std::shared_ptr<Output> output) {
-  if (output->free_token_count > 0) {
-    ChargeCpuTime(output->cpu_time * output->free_token_count /
-                  output->token_count);
+void BodyResponder::EndMeasurementIfInterrupted() {
+  unsent_error_ = FindError();
+  if (unsent_error_) return SettleRequests(unsent_error_);
+  if (AreRequestsCancelled() &&
+      Clock::now() >= state_start_time_ + kMaxCancelledMeasurementTime) {
+    unsent_error_ = MakeCancelledError(runners().front()->content().header.id);
+    SettleRequests(/*error=*/std::nullopt);
   }
-  formatted_output_ = std::move(output);
 }
 
-void BodyResponder::SendBody(Output& output) {
-  for (const auto& runner : runners()) runner->source().Release();
-  std::span<uint64_t> offsets = output.body.token_offsets;
-  end_offset_ = exchange().SendMappedResponse(
-      {.headers = MakeHeaders(), .body = std::move(output.body.json)}, offsets);
-  for (size_t index = 0; index < runners().size(); ++index) {
-    const size_t token_count = output.token_counts[index];
-    for (const uint64_t offset : offsets.first(token_count)) {
-      delivery_maps_[index].AddToken(offset);
+void BodyResponder::ContinueFormatting() {
+  thread_local ResponsePiece piece;
+  const int64_t max_token_count = formatter_->decoded_token_count() +
+                                  BodyFormatter::kMaxDecodedTokensPerPiece;
+  for (size_t byte_count = 0;
+       formatter_ && CanWrite() && byte_count < kMaxBytesPerTurn &&
+       formatter_->decoded_token_count() < max_token_count;
+       byte_count += piece.bytes.size()) {
+    const bool is_measured = formatter_->is_finished();
+    if (is_measured) formatter_->Rewind();
+    formatter_->ReadPiece(exchange().GetMaxPieceSize(), piece);
+    if (state_ == State::kMeasuring && !is_measured) {
+      body_size_ += piece.bytes.size();
+      const bool is_whole_body =
+          formatter_->is_finished() && body_size_ == piece.bytes.size();
+      if (!is_whole_body) continue;
     }
-    offsets = offsets.subspan(token_count);
+    SendPiece(piece);
   }
-  state_ = State::kFlushing;
+}
+
+void BodyResponder::SendPiece(ResponsePiece& piece) {
+  uint64_t offset = 0;
+  if (std::exchange(state_, State::kSending) == State::kMeasuring) {
+    for (const auto& runner : runners()) runner->source().Release();
+    offset =
+        exchange().StartBody({.headers = MakeHeaders(), .body = piece.bytes},
+                             body_size_, piece.token_offsets);
+  } else {
+    offset = exchange().ContinueBody(piece.bytes, piece.token_offsets);
+  }
+  for (const uint64_t token_offset : piece.token_offsets) {
+    while (prompts_[sent_prompt_index_].delivery_map.token_count() ==
+           prompts_[sent_prompt_index_].token_count) {
+      ++sent_prompt_index_;
+    }
+    prompts_[sent_prompt_index_].delivery_map.AddToken(token_offset);
+  }
+  if (formatter_->is_finished()) formatter_.reset();
+  end_offset_ = formatter_ ? kUnwrittenOffset : offset;
 }
 
 // Their bill is final without a reset, which would fail the other prompts.
 void BodyResponder::SettleDeliveredCancels() {
   for (size_t index = 0; index < runners().size(); ++index) {
     RequestRunner& runner = *runners()[index];
-    const int token_count = delivery_maps_[index].token_count();
+    const int token_count = prompts_[index].token_count;
     if (runners().size() > 1 && runner.is_cancel_requested() &&
         !runner.is_ending() && CountDeliveredTokens(index) == token_count) {
       runner.Settle(token_count, /*error=*/std::nullopt);
@@ -229,14 +175,13 @@ void BodyResponder::SettleDeliveredCancels() {
 }
 
 int BodyResponder::CountDeliveredTokens(size_t runner_index) {
-  return delivery_maps_[runner_index].CountDeliveredTokens(exchange());
+  return prompts_[runner_index].delivery_map.CountDeliveredTokens(exchange());
 }
 
 void BodyResponder::SettleRequests(const std::optional<ApiError>& error) {
   state_ = State::kSettling;
-  settlement_start_time_ = Clock::now();
-  formatted_output_ = nullptr;
-  memory_.Release();
+  state_start_time_ = Clock::now();
+  formatter_.reset();
   for (size_t index = 0; index < runners().size(); ++index) {
     if (runners()[index]->is_ending()) continue;
     runners()[index]->Settle(CountDeliveredTokens(index), error);

@@ -2,18 +2,20 @@
 #define MOESERVE_GATEWAY_BODY_RESPONDER_H_
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <vector>
 
-#include "base/task_pool.h"
+#include "gateway/api/body_formatter.h"
 #include "gateway/delivery_map.h"
 #include "gateway/responder.h"
+#include "gateway/response_cost.h"
 
 namespace moeserve {
 
 // Sends the output of one or more prompts as one JSON body. It bills a token
-// when the client acknowledges its FormattedBody::token_offsets.
+// when the client acknowledges its offset in BodyFormatter. A body of several
+// pieces is formatted twice, in backlog turns: for its Content-Length, and as
+// fast as the client reads.
 class BodyResponder : public Responder {
  public:
   BodyResponder(RequestContext& context, Setup setup);
@@ -21,34 +23,39 @@ class BodyResponder : public Responder {
   void HandleTick() override;
 
  private:
-  struct Output;
-  enum class State { kGenerating, kFormatting, kFlushing, kSettling };
+  enum class State { kGenerating, kMeasuring, kSending, kSettling };
+
+  struct Prompt {
+    int token_count = 0;  // In the body.
+    DeliveryMap delivery_map;
+  };
 
   void Advance() override;
-  // Returns true once the body has its memory. Ends the request at a cancel or
-  // a timeout.
-  bool TryReserveMemory(int64_t byte_count);
-  int64_t EstimateSize() const;
+  double GetUnpaidFraction() const override {
+    return cost_.GetUnpaidFraction();
+  }
+
   void StartFormatting();
-  void TakeFormattedOutput(std::shared_ptr<Output> output);
-  void SendBody(Output& output);
+  // Ends the request at an error or an overdue cancel.
+  void EndMeasurementIfInterrupted();
+  // Formats pieces for one backlog turn.
+  void ContinueFormatting();
+  void SendPiece(ResponsePiece& piece);
   void SettleDeliveredCancels();
   int CountDeliveredTokens(size_t runner_index);
   void SettleRequests(const std::optional<ApiError>& error);
 
   RequestContext& context_;
-  // Formats a large body, which would block the event loop.
-  std::optional<TaskPool> formatter_;
-  std::shared_ptr<Output> formatted_output_;  // Until it is sent.
-  BodyBudget::Reservation memory_{context_.body_budget,
-                                  runners().front()->tenant_id()};
-  std::optional<int64_t> body_size_;  // Once it has been formatted.
-  std::optional<TimePoint> memory_wait_start_time_;
   State state_ = State::kGenerating;
-  TimePoint settlement_start_time_;
-  std::optional<uint64_t> end_offset_;      // Of the body, once it is sent.
-  std::optional<ApiError> unsent_error_;    // Sent after the settlement.
-  std::vector<DeliveryMap> delivery_maps_;  // For each runner.
+  std::optional<BodyFormatter> formatter_;  // Until the last piece is sent.
+  ResponseCost cost_;
+  size_t body_size_ = 0;
+  TimePoint state_start_time_;  // Of kMeasuring or kSettling.
+  // Of the body, from its first piece on. It is known at the last one.
+  std::optional<uint64_t> end_offset_;
+  std::optional<ApiError> unsent_error_;  // Sent after the settlement.
+  std::vector<Prompt> prompts_;           // For each runner.
+  size_t sent_prompt_index_ = 0;          // Of the last token sent.
 };
 
 }  // namespace moeserve

@@ -21,8 +21,8 @@ struct BodyJob {
   bool precedes_first_token = false;
   bool is_slow = false;  // Whatever its size, it must leave the event loop.
   std::function<void()> work;
-  // Returns true if the tenant's quota pays for the request.
-  std::function<bool()> on_done;
+  // Returns how much of the time of `work` the tenant's quota pays for.
+  std::function<Duration()> on_done;
   // Runs instead of both, or instead of `on_done` if `work` throws.
   std::function<void(const HttpResponse&)> on_refusal;
 };

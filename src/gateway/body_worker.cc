@@ -1,5 +1,6 @@
 #include "gateway/body_worker.h"
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <utility>
 
@@ -38,7 +39,7 @@ void BodyWorker::SendResponse(const HttpCall& call, size_t body_size,
           .on_done =
               [response, send] {
                 send(*response);
-                return false;
+                return Duration::zero();
               },
           .on_refusal = send});
 }
@@ -78,8 +79,12 @@ void BodyWorker::StartJob(Thread& thread) {
 
 void BodyWorker::FinishJob(const BodyJob& job, const WorkResult& result) {
   if (!result.status.ok()) job.on_refusal(MakeJsonResponse(result.status));
-  const bool is_paid = result.status.ok() && job.on_done();
-  scheduler_.RecordCpuTime(job.tenant, result.cpu_time, is_paid, Clock::now());
+  const Duration paid_time = result.status.ok()
+                                 ? std::min(job.on_done(), result.cpu_time)
+                                 : Duration::zero();
+  scheduler_.RecordCpuTime(job.tenant, paid_time, /*is_paid=*/true,
+                           Clock::now());
+  ChargeCpuTime(job.tenant, result.cpu_time - paid_time);
 }
 
 }  // namespace moeserve

@@ -29,6 +29,11 @@ class BodyWorker {
   void SendResponse(const HttpCall& call, size_t body_size,
                     std::function<HttpResponse()> make_response);
 
+  // True while the tenant's jobs wait for its limit of CPU time.
+  bool IsOverCpuLimit(TenantId tenant_id) {
+    return scheduler_.GetHoldTime(tenant_id, Clock::now()) > Duration::zero();
+  }
+
   // Counts work outside a job, which no quota pays for.
   void ChargeCpuTime(const Tenant& tenant, Duration cpu_time) {
     scheduler_.RecordCpuTime(tenant, cpu_time, /*is_paid=*/false, Clock::now());

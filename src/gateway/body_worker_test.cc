@@ -23,7 +23,7 @@ TEST(BodyWorkerTest, AnswersExceptionWith500) {
          .on_done =
              [] {
                ADD_FAILURE() << "on_done ran after an exception";
-               return true;
+               return Duration::zero();
              },
          .on_refusal = [&](const HttpResponse& error) { response = error; }});
 

@@ -52,9 +52,16 @@ boost::json::value FakeExchange::GetBodyField(
   return boost::json::parse(response().body).at_pointer(pointer);
 }
 
-uint64_t FakeExchange::SendMappedResponse(const HttpResponse& response,
-                                          std::span<uint64_t> offsets) {
-  response_ = response;
+uint64_t FakeExchange::StartBody(const HttpResponse& response, size_t body_size,
+                                 std::span<uint64_t> offsets) {
+  response_ = {response.status, response.content_type, response.headers};
+  content_length_ = body_size;
+  return ContinueBody(response.body, offsets);
+}
+
+uint64_t FakeExchange::ContinueBody(std::string_view piece,
+                                    std::span<uint64_t> offsets) {
+  response_.value().body += piece;
   for (uint64_t& offset : offsets) offset += write_count_ * kWriteSize;
   return ++write_count_ * kWriteSize;
 }

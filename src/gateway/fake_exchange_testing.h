@@ -12,7 +12,7 @@
 namespace moeserve {
 
 // A client whose acknowledgements the test controls. Its limits count writes:
-// each token event or body is one.
+// each piece is one, and by default a token event or a body has one piece.
 class FakeExchange : public HttpExchange {
  public:
   static constexpr uint64_t kNoLimit = std::numeric_limits<uint64_t>::max();
@@ -23,6 +23,7 @@ class FakeExchange : public HttpExchange {
   void set_delivered_body_size(size_t size) { delivered_body_size_ = size; }
   // Blocks after `write_count` writes.
   void SetWriteLimit(uint64_t write_count);
+  void set_max_piece_size(size_t size) { max_piece_size_ = size; }
   void Disconnect();
   // Delivers a due HandleDisconnect() or HandleDelivery().
   void Poll();
@@ -39,6 +40,8 @@ class FakeExchange : public HttpExchange {
   boost::json::value GetBodyField(const std::string& pointer) const;
 
   int offset_read_count() const { return offset_read_count_; }
+  uint64_t write_count() const { return write_count_; }
+  size_t content_length() const { return content_length_; }
   bool is_released() const { return is_released_; }
   const HttpResponse& response() const { return response_.value(); }
   bool has_response() const { return response_.has_value(); }
@@ -46,8 +49,11 @@ class FakeExchange : public HttpExchange {
   const std::string& terminal_events() const { return terminal_events_; }
 
   void SetObserver(Observer* observer) override { observer_ = observer; }
-  uint64_t SendMappedResponse(const HttpResponse& response,
-                              std::span<uint64_t> offsets) override;
+  uint64_t StartBody(const HttpResponse& response, size_t body_size,
+                     std::span<uint64_t> offsets) override;
+  uint64_t ContinueBody(std::string_view piece,
+                        std::span<uint64_t> offsets) override;
+  size_t GetMaxPieceSize() const override { return max_piece_size_; }
   void StartStream(const HttpResponse& head) override { response_ = head; }
   uint64_t WriteMappedStream(std::string_view data, size_t prefix_size,
                              bool is_urgent) override;
@@ -71,6 +77,8 @@ class FakeExchange : public HttpExchange {
   uint64_t write_count_ = 0;
   uint64_t acknowledgement_limit_ = kNoLimit;
   size_t delivered_body_size_ = 0;
+  size_t max_piece_size_ = SIZE_MAX;
+  size_t content_length_ = 0;
   uint64_t write_limit_ = kNoLimit;
   std::optional<uint64_t> watched_offset_;
   std::optional<HttpResponse> response_;

@@ -124,10 +124,9 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
           .list_orchestrators =
               [this] { return orchestrators_.ListGroupConnections(); }});
   UpdateQuotaLimits();
-  context_.emplace(
-      RequestContext{runtime_.event_loop(), config, tokenizer, *ledger_,
-                     orchestrators_, quotas_, metrics_, options_.generation,
-                     BodyBudget(options_.http.max_buffered_bytes)});
+  context_.emplace(RequestContext{runtime_.event_loop(), config, tokenizer,
+                                  *ledger_, orchestrators_, quotas_, metrics_,
+                                  options_.generation});
   context_->generation_options.events = &metrics_.stream_events;
   responders_.emplace(*context_);
   generation_endpoints_.emplace(

@@ -10,6 +10,7 @@
 #include "gateway/http_responses.h"
 #include "gateway/quota_responses.h"
 #include "gateway/request_errors.h"
+#include "gateway/response_cost.h"
 
 namespace moeserve {
 namespace {
@@ -30,6 +31,34 @@ Duration EstimateStorageTime(const ParsedRequest& parsed) {
   if (generation.grammar) byte_count += std::ssize(generation.grammar->bytes());
   byte_count += std::ssize(parsed.echoed_fields);
   return std::ssize(parsed.generations) * byte_count * kStorageTimePerByte;
+}
+
+// A request without a pass of the model takes next to nothing of a quota, but
+// the ledger stores it.
+Duration EstimateModelFreeTime(const ParsedRequest& parsed,
+                               const Tenant& tenant) {
+  constexpr Duration kTimePerPrompt = std::chrono::microseconds(100);
+  constexpr Duration kTimePerChoice = std::chrono::microseconds(10);
+  Duration time{};
+  for (const GenerationRequest& generation : parsed.generations) {
+    if (generation.needs_model()) continue;
+    time += kTimePerPrompt + generation.choice_count * kTimePerChoice +
+            EstimateCachedTokenTime(tenant, generation.prompt.size());
+  }
+  return time;
+}
+
+// Returns a generous time for parsing the prompts that the model reads. Any
+// other content of a body, such as padding, is not paid for.
+Duration GetPaidParsingTime(const ParsedRequest& parsed) {
+  constexpr Duration kTimePerPrompt = std::chrono::milliseconds(1);
+  constexpr Duration kTimePerToken = std::chrono::microseconds(20);
+  Duration time{};
+  for (const GenerationRequest& generation : parsed.generations) {
+    if (generation.needs_model())
+      time += kTimePerPrompt + std::ssize(generation.prompt) * kTimePerToken;
+  }
+  return time;
 }
 
 // Covers the meaning of a body, so that a repeat may be serialized differently.
@@ -73,15 +102,11 @@ PromptGroup MakePromptGroup(const ParsedRequest& parsed) {
   return group;
 }
 
-std::optional<ApiError> FindBodySizeError(const ParsedRequest& parsed,
-                                          const BodyBudget& budget) {
-  if (parsed.options.stream) return std::nullopt;
-  int64_t byte_count = 0;
-  for (const GenerationRequest& generation : parsed.generations) {
-    byte_count += EstimateBodySize(generation, parsed.options,
-                                   CountCertainPositions(generation));
-  }
-  return budget.FindSizeError(byte_count);
+Duration EstimateUnpaidFormattingTime(const ParsedRequest& parsed) {
+  ResponseCost cost;
+  for (const GenerationRequest& generation : parsed.generations)
+    cost.AddPrompt(generation, parsed.options);
+  return cost.EstimateUnpaidTime();
 }
 
 }  // namespace
@@ -178,17 +203,24 @@ void GenerationEndpoints::ParseRequest(
         std::bind_front(&GrammarCache::GetGrammar, &grammars_,
                         std::ref(pending->grammar_lookup)));
   };
-  worker_.Submit(
-      {.tenant = pending->call.tenant,
-       .body_size = pending->call.request.body.size(),
-       .precedes_first_token = true,
-       .is_slow = lookup.may_compile,
-       .work = parse_body,
-       .on_done = [this, pending] { return HandleParsedRequest(pending); },
-       .on_refusal =
-           [this, pending](const HttpResponse& response) {
-             Refuse(*pending, response);
-           }});
+  worker_.Submit({.tenant = pending->call.tenant,
+                  .body_size = pending->call.request.body.size(),
+                  .precedes_first_token = true,
+                  .is_slow = lookup.may_compile,
+                  .work = parse_body,
+                  .on_done =
+                      [this, pending] {
+                        const Duration paid_time =
+                            pending->parsed.ok()
+                                ? GetPaidParsingTime(*pending->parsed)
+                                : Duration::zero();
+                        return HandleParsedRequest(pending) ? paid_time
+                                                            : Duration::zero();
+                      },
+                  .on_refusal =
+                      [this, pending](const HttpResponse& response) {
+                        Refuse(*pending, response);
+                      }});
 }
 
 bool GenerationEndpoints::HandleParsedRequest(
@@ -223,11 +255,6 @@ bool GenerationEndpoints::HandleParsedRequest(
   }
   if (!pending->parsed.ok()) {
     Refuse(*pending, MakeErrorResponse(ToApiError(pending->parsed.status())));
-    return false;
-  }
-  if (const auto error =
-          FindBodySizeError(*pending->parsed, context_.body_budget)) {
-    Refuse(*pending, MakeErrorResponse(*error));
     return false;
   }
   const std::vector<GenerationRequest>& generations =
@@ -299,9 +326,10 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   HttpCall& call = pending.call;
   ParsedRequest& parsed = *pending.parsed;
   const int prompt_count = parsed.generations.size();
-  worker_.ChargeCpuTime(
-      call.tenant,
-      EstimateStorageTime(parsed) + pending.grammar_lookup.compilation_time);
+  worker_.ChargeCpuTime(call.tenant,
+                        EstimateStorageTime(parsed) +
+                            EstimateModelFreeTime(parsed, call.tenant) +
+                            pending.grammar_lookup.compilation_time);
   const std::string& key = pending.admission.idempotency_key;
   std::string body_hash;
   if (!key.empty()) {
@@ -313,7 +341,8 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
       SelectSeed(parsed, call.tenant.id, key, body_hash, context_);
   const int64_t created_time = GetUnixTime();
   const auto runners = AddResponder(call, prompt_count, parsed.options.stream,
-                                    parsed.ignored_parameters);
+                                    parsed.ignored_parameters,
+                                    EstimateUnpaidFormattingTime(parsed));
   const PromptGroup group = MakePromptGroup(parsed);
   // The quota refunds cached tokens, but the ledger still stores them.
   const auto charge_cached_tokens = [this,
@@ -360,11 +389,26 @@ absl::Status GenerationEndpoints::HandleResume(HttpCall& call) {
                            .resume_id = pending->path_arguments[0]};
   request.stream_count = context_.quotas.GetResumeStreamCount(
       request.tenant_id, HashRequestId(request.resume_id));
-  Admit(*pending, request, [this, pending, request, last_position] {
-    const auto runner = AddResponder(*pending, 1, /*is_stream=*/true).front();
-    runner->source().AcquireSlots(request.stream_count);
-    runner->StartResume(request.resume_id, last_position.value_or(-1) + 1);
-  });
+  const auto admit = [this, pending, request, last_position] {
+    Admit(*pending, request, [this, pending, request, last_position] {
+      const auto runner = AddResponder(*pending, 1, /*is_stream=*/true).front();
+      runner->source().AcquireSlots(request.stream_count);
+      runner->StartResume(request.resume_id, last_position.value_or(-1) + 1);
+    });
+    return Duration::zero();
+  };
+  if (worker_.IsOverCpuLimit(request.tenant_id)) {
+    // It waits, or is refused, like a body.
+    worker_.Submit({.tenant = pending->tenant,
+                    .work = [] {},
+                    .on_done = admit,
+                    .on_refusal =
+                        [this, pending, request](const HttpResponse& response) {
+                          Refuse(*pending, request, response);
+                        }});
+  } else {
+    admit();
+  }
   return absl::OkStatus();
 }
 
@@ -417,7 +461,7 @@ void GenerationEndpoints::Refuse(const PendingRequest& pending,
 
 std::vector<std::shared_ptr<RequestRunner>> GenerationEndpoints::AddResponder(
     HttpCall& call, int runner_count, bool is_stream,
-    const std::string& ignored_parameters) {
+    const std::string& ignored_parameters, Duration reserved_cpu_time) {
   std::vector<std::shared_ptr<RequestRunner>> runners(runner_count);
   for (auto& runner : runners) {
     runner = std::make_shared<RequestRunner>(context_, call.tenant);
@@ -429,7 +473,7 @@ std::vector<std::shared_ptr<RequestRunner>> GenerationEndpoints::AddResponder(
       GetBillingRates(context_.config).calls_per_output_token);
   if (!ignored_parameters.empty())
     headers.emplace_back("x-ignored-parameters", ignored_parameters);
-  responders_.AddResponder(
+  Responder& responder = responders_.AddResponder(
       call.tenant.id,
       {.exchange = std::move(call.exchange),
        .runners = runners,
@@ -441,6 +485,7 @@ std::vector<std::shared_ptr<RequestRunner>> GenerationEndpoints::AddResponder(
        .charge_cpu_time =
            std::bind_front(&BodyWorker::ChargeCpuTime, &worker_, call.tenant)},
       is_stream);
+  responder.ReserveCpuTime(reserved_cpu_time);
   return runners;
 }
 

@@ -56,7 +56,8 @@ class GenerationEndpoints {
   void Refuse(const PendingRequest& pending, const HttpResponse& response);
   std::vector<std::shared_ptr<RequestRunner>> AddResponder(
       HttpCall& call, int runner_count, bool is_stream,
-      const std::string& ignored_parameters = "");
+      const std::string& ignored_parameters = "",
+      Duration reserved_cpu_time = {});
 
   RequestContext& context_;
   BodyWorker& worker_;

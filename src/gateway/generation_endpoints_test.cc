@@ -97,6 +97,49 @@ TEST_F(CpuLimitTest, CountsTheCachedTokensOfEachPrompt) {
   }));
 }
 
+TEST_F(CpuLimitTest, CountsPromptsThatNeedNoModel) {
+  SetMinCpuLimit();
+  const std::string body =
+      MakeArrayBody("[1]", R"("echo":true,"max_completion_tokens":0)");
+  for (int index = 0; index < 60; ++index)
+    Send("POST", "/v1/completions", body);
+
+  EXPECT_THAT(WaitForEnd(clients_.back()).response().body,
+              testing::HasSubstr("limit of CPU time"));
+  EXPECT_EQ(WaitForEnd(clients_.front()).response().status, 200);
+}
+
+TEST_F(CpuLimitTest, ReservesTheCopiesOfAPromptUntilTheRequestEnds) {
+  SetMinCpuLimit();
+  const TenantId tenant_id = tenant_.tenant.id;
+  FakeExchange& client =
+      Send("POST", "/v1/completions",
+           fmt::format(R"({{"prompt":[{}],"n":32,"echo":true,"logprobs":20}})",
+                       fmt::join(std::vector<int>(4000, 9), ",")));
+
+  WaitUntil([&] { return responders_->size() == 1; });
+
+  EXPECT_TRUE(worker_.IsOverCpuLimit(tenant_id));
+  EXPECT_FALSE(client.has_response());
+  client.Disconnect();
+  WaitForEnd(client);
+  EXPECT_FALSE(worker_.IsOverCpuLimit(tenant_id));
+}
+
+TEST_F(CpuLimitTest, CountsStreamedRereadsAndRefusesResumes) {
+  SetMinCpuLimit();
+  const std::string id =
+      WaitForEnd(StartStream(4000)).GetHeader("x-request-id");
+
+  while (clients_.size() < 2000 && clients_.back().response().status == 200) {
+    for (int index = 0; index < 50; ++index) Resume(id, -1);
+    for (FakeExchange& client : clients_) WaitForEnd(client);
+  }
+
+  EXPECT_THAT(clients_.back().response().body,
+              testing::HasSubstr("limit of CPU time"));
+}
+
 TEST_F(CpuLimitTest, CountsTheFormattingOfRereads) {
   SetMinCpuLimit();
   const std::string body = MakeBody(4000, R"("ignore_eos":true)");
@@ -350,7 +393,11 @@ TEST_F(GenerationEndpointsTest, DecodesReferencedAnswerWithinTenantQueueShare) {
       {.tenant = tenant_.tenant,
        .body_size = 8 << 20,
        .work = [future = release.get_future().share()] { future.wait(); },
-       .on_done = [&] { return is_queue_empty = true; }});
+       .on_done =
+           [&] {
+             is_queue_empty = true;
+             return Duration::zero();
+           }});
 
   EXPECT_EQ(WaitForEnd(Send("POST", "/v1/responses", body)).response().status,
             503);

@@ -160,7 +160,7 @@ void AnswerLoader::SubmitDecoding(const Tenant& tenant, RequestRecord record,
                   .on_done =
                       [this, tenant, &answers, on_done] {
                         LoadAnswers(tenant, answers, on_done);
-                        return false;
+                        return Duration::zero();
                       },
                   .on_refusal = on_done});
 }

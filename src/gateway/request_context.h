@@ -9,12 +9,10 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "base/crypto.h"
-#include "gateway/body_budget.h"
 #include "gateway/gateway_metrics.h"
 #include "gateway/quota/quota_tracker.h"
 #include "gateway/session_client/generation.h"
 #include "model/text/tokenizer.h"
-#include "net/http/http_limits.h"
 #include "net/http/time_sliced_queue.h"
 #include "storage/ledger/ledger.h"
 
@@ -32,7 +30,6 @@ struct RequestContext {
   QuotaTracker& quotas;
   GatewayMetrics& metrics;
   GenerationOptions generation_options;
-  BodyBudget body_budget = BodyBudget(HttpLimits().max_buffered_bytes);
   // For requests without a `seed`.
   std::function<uint64_t()> draw_seed = GenerateRandomUint64;
   // While set, streams send their tokens in fewer writes.
@@ -41,7 +38,8 @@ struct RequestContext {
   absl::flat_hash_map<std::pair<std::string, int>, RequestRunner*> owners;
   // By tenant, the superseded connections that need no stream slot.
   absl::flat_hash_map<TenantId, int64_t> superseded_counts;
-  // By tenant, the work on recorded tokens, which no orchestrator paces.
+  // By tenant, the work that no orchestrator paces: recorded tokens, and
+  // responses of several pieces.
   std::shared_ptr<TimeSlicedQueue> backlog_queue =
       std::make_shared<TimeSlicedQueue>(event_loop,
                                         std::chrono::milliseconds(1));

@@ -65,14 +65,14 @@ ApiError MakeParserQueueError() {
 }
 
 ApiError MakeParserTimeError(const Tenant& tenant) {
-  return {
-      .http_status = 429,
-      .message = fmt::format("tenant {} has reached its limit of CPU time for "
-                             "tokenization, listings, logit_bias, stop, cached "
-                             "prompt tokens, rereads and refused requests",
-                             tenant.name),
-      .code = kRateLimitExceeded,
-      .retryable = true};
+  return {.http_status = 429,
+          .message =
+              fmt::format("tenant {} has reached its limit of CPU time for "
+                          "tokenization, listings, logit_bias, stop, cached "
+                          "prompt tokens, echoes, rereads and refused requests",
+                          tenant.name),
+          .code = kRateLimitExceeded,
+          .retryable = true};
 }
 
 ApiError MakeGrantError(GrantDenial denial, const Tenant& tenant) {

@@ -8,6 +8,7 @@
 #include "base/json/report.h"
 #include "base/status_macros.h"
 #include "gateway/api/field_reader.h"
+#include "gateway/api/shared_fields.h"
 #include "gateway/request_content.h"
 #include "gateway/request_errors.h"
 

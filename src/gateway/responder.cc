@@ -42,16 +42,38 @@ void Responder::UpdateTenant(const Tenant& tenant) {
   for (const auto& runner : runners()) runner->UpdateTenant(tenant);
 }
 
-void Responder::ScheduleAdvance(bool has_recorded_backlog) {
+void Responder::ScheduleAdvance(bool is_backlog) {
   if (std::exchange(is_advance_scheduled_, true)) return;
-  const auto advance = [weak_self = weak_from_this()] {
-    if (const auto self = weak_self.lock()) {
-      self->is_advance_scheduled_ = false;
-      self->AdvanceUnlessFinished();
-    }
+  const auto advance = [this, weak_self = weak_from_this(), is_backlog] {
+    const auto self = weak_self.lock();
+    if (!self || is_finished_) return;
+    is_advance_scheduled_ = false;
+    if (!is_backlog) return Advance();
+    is_backlog_turn_ = true;
+    RunCharged([this] { Advance(); });
+    is_backlog_turn_ = false;
   };
-  if (has_recorded_backlog) return runners().front()->AddBacklogTask(advance);
+  if (is_backlog) return runners().front()->AddBacklogTask(advance);
   boost::asio::post(event_loop_, advance);
+}
+
+void Responder::ReserveCpuTime(Duration cpu_time) {
+  if (cpu_time == Duration::zero()) return;
+  reserved_cpu_time_ += cpu_time;
+  setup_.charge_cpu_time(cpu_time);
+}
+
+void Responder::RunCharged(absl::FunctionRef<void()> work) {
+  const double unpaid_fraction = GetUnpaidFraction();
+  if (unpaid_fraction == 0) return work();
+  const Duration start_time = GetThreadCpuTime();
+  work();
+  const Duration cpu_time =
+      FromSeconds(ToSeconds(GetThreadCpuTime() - start_time) * unpaid_fraction);
+  const Duration reserved_time = std::min(cpu_time, reserved_cpu_time_);
+  reserved_cpu_time_ -= reserved_time;
+  if (cpu_time > reserved_time)
+    setup_.charge_cpu_time(cpu_time - reserved_time);
 }
 
 bool Responder::ClaimRequests() {
@@ -83,23 +105,26 @@ bool Responder::PollFlush(uint64_t end_offset) {
     flush_timer_.reset();
     return true;
   }
-  if (!flush_timer_) {
-    flush_end_offset_ = end_offset;
-    for (const auto& runner : runners()) runner->EndOutput();
+  if (std::exchange(flush_end_offset_, end_offset) != end_offset &&
+      end_offset != kUnwrittenOffset) {
     exchange().WatchDelivery(end_offset);
+  }
+  if (!flush_timer_) {
+    for (const auto& runner : runners()) runner->EndOutput();
     StartFlushTimer(kFlushTimeout, &Responder::HandleFlushTimeout);
   }
   // The bill cannot wait any longer, and the client must not read past it. A
   // reset would fail the prompts of an array that are not cancelled.
-  const auto may_end = [](const auto& runner) {
-    return runner->is_cancel_requested() || runner->is_ending();
-  };
-  if (is_flush_overdue_ &&
-      (FindError() ||
-       (HasPendingCancel() && std::ranges::all_of(runners(), may_end)))) {
+  if (is_flush_overdue_ && (FindError() || AreRequestsCancelled()))
     exchange().Abort();
-  }
   return false;
+}
+
+bool Responder::AreRequestsCancelled() const {
+  return HasPendingCancel() &&
+         std::ranges::all_of(runners(), [](const auto& runner) {
+           return runner->is_cancel_requested() || runner->is_ending();
+         });
 }
 
 bool Responder::HasPendingCancel() const {
@@ -171,6 +196,8 @@ void Responder::SendError(const ApiError& error) {
 
 void Responder::Finish() {
   is_finished_ = true;
+  if (reserved_cpu_time_ > Duration::zero())
+    setup_.charge_cpu_time(-std::exchange(reserved_cpu_time_, {}));
   ReleaseExchange();
   setup_.on_finish(*this);
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "base/timer.h"
 #include "gateway/request_runner.h"
 #include "net/http/exchange.h"
@@ -27,6 +28,7 @@ class Responder : private HttpExchange::Observer,
     // Runs for an error response to a request that the ledger does not hold.
     std::function<void(int http_status)> on_refusal;
     // Counts work that no quota pays for against the tenant.
+    // A negative time is a refund.
     std::function<void(Duration cpu_time)> charge_cpu_time;
     // Runs when an unacknowledged response takes its stream slots again.
     std::function<void(Responder&)> on_flush_timeout;
@@ -55,20 +57,40 @@ class Responder : private HttpExchange::Observer,
   // Calls TokenSource::OfferSlotToResumes() for those slots.
   void OfferSlotsToResumes();
 
+  // Charges `cpu_time` now, ahead of the formatting that it estimates. What
+  // that does not use is refunded.
+  void ReserveCpuTime(Duration cpu_time);
+
   const std::string& key_hash() const { return setup_.key_hash; }
 
  protected:
+  // Stands for an offset until the bytes before it are written.
+  static constexpr uint64_t kUnwrittenOffset = UINT64_MAX;
+  // Formatting and sending them takes under 1 ms.
+  static constexpr size_t kMaxBytesPerTurn = 128 << 10;
+
   Responder(boost::asio::io_context& event_loop, Setup setup);
 
   virtual void Advance() = 0;
+
+  // Returns the part of the next formatting that no quota pays for.
+  virtual double GetUnpaidFraction() const = 0;
 
   void AdvanceUnlessFinished() {
     if (!is_finished_) Advance();
   }
 
-  // Calls Advance() from the event loop, or for recorded tokens, which no
-  // quota pays for, from the backlog queue.
-  void ScheduleAdvance(bool has_recorded_backlog);
+  // Calls Advance() from the event loop, or for work that no orchestrator
+  // paces, in the tenant's turn of the backlog queue.
+  void ScheduleAdvance(bool is_backlog);
+  bool is_backlog_turn() const { return is_backlog_turn_; }
+
+  // Runs `work`, and counts its unpaid part against the tenant.
+  void RunCharged(absl::FunctionRef<void()> work);
+
+  bool CanWrite() const {
+    return exchange().IsConnected() && !exchange().IsWriteBlocked();
+  }
 
   // Claims the requests once all are prepared, so that the ledger records all
   // prompts or none, and obtains a body's grants. Returns true if all runners
@@ -80,16 +102,17 @@ class Responder : private HttpExchange::Observer,
 
   // Returns true if the client has acknowledged `end_offset` or disconnected.
   // Otherwise Advance() runs when that changes. Call it after the last token,
-  // once the sources are released.
+  // once the sources are released. A later call may replace kUnwrittenOffset.
   bool PollFlush(uint64_t end_offset);
 
   // Returns true if a runner is cancelled and has not begun to settle.
   bool HasPendingCancel() const;
 
+  // Returns true if there is such a cancel, and no other runner continues.
+  bool AreRequestsCancelled() const;
+
   // Returns true if all runners have settled.
   bool AreRequestsSettled() const;
-
-  void ChargeCpuTime(Duration cpu_time) { setup_.charge_cpu_time(cpu_time); }
 
   HttpHeaders MakeHeaders() const;
   void SendError(const ApiError& error);
@@ -116,6 +139,8 @@ class Responder : private HttpExchange::Observer,
   Setup setup_;
   bool is_finished_ = false;
   bool is_advance_scheduled_ = false;
+  bool is_backlog_turn_ = false;
+  Duration reserved_cpu_time_{};  // Charged, and not yet used.
   std::optional<Timer> flush_timer_;
   uint64_t flush_end_offset_ = 0;
   bool is_flush_overdue_ = false;

@@ -9,8 +9,8 @@
 
 namespace moeserve {
 
-void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
-                                bool is_stream) {
+Responder& ResponderSet::AddResponder(TenantId tenant_id,
+                                      Responder::Setup setup, bool is_stream) {
   const size_t number = added_count_++;
   Group& group = groups_[number % kGroupCount];
   const int64_t stream_count = std::ssize(setup.runners);
@@ -41,13 +41,14 @@ void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
           context_.ledger.tenants()->FindByKeyHash(responder->key_hash())) {
     responder->UpdateTenant(*tenant);
   }
-  group.emplace(number, std::move(responder));
+  group.emplace(number, responder);
   shares_.Acquire(tenant_id, stream_count);
   if (!timer_) {
     tick_times_.fill(Clock::now());
     timer_.emplace(context_.event_loop, kTickInterval,
                    [this] { TickDueGroups(); });
   }
+  return *responder;
 }
 
 void ResponderSet::InterruptAll(const ApiError& error,

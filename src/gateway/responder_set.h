@@ -21,7 +21,8 @@ class ResponderSet {
   explicit ResponderSet(RequestContext& context) : context_(context) {}
 
   // Creates a responder. The caller then starts the runners of `setup`.
-  void AddResponder(TenantId tenant_id, Responder::Setup setup, bool is_stream);
+  Responder& AddResponder(TenantId tenant_id, Responder::Setup setup,
+                          bool is_stream);
 
   // See Responder::Interrupt().
   void InterruptAll(const ApiError& error, bool should_wait_for_ledger);

@@ -40,6 +40,7 @@ StreamResponder::StreamResponder(RequestContext& context, Setup setup)
       keep_alive_timer_(context.event_loop) {}
 
 void StreamResponder::Advance() {
+  if (long_event_ && state_ < State::kSettling) ContinueLongEvent();
   if (state_ < State::kFlushing) {
     const bool is_ready = !FindError() && ClaimRequests();
     if (is_ready && state_ == State::kStarting) StartStream();
@@ -53,8 +54,10 @@ void StreamResponder::Advance() {
       runner_.source().Release();
     }
   }
-  if (state_ == State::kFlushing && (delivery_map_.token_count() == 0 ||
-                                     PollFlush(delivery_map_.end_offset()))) {
+  const uint64_t end_offset =
+      long_event_ ? kUnwrittenOffset : delivery_map_.end_offset();
+  if (state_ == State::kFlushing &&
+      (end_offset == 0 || PollFlush(end_offset))) {
     state_ = State::kSettling;
     runner_.Settle(CountDeliveredTokens(), FindError());
   }
@@ -64,6 +67,14 @@ void StreamResponder::Advance() {
     state_ = State::kEnded;
     Finish();
   }
+}
+
+// Only an event of several pieces, or a recorded token, takes a backlog turn.
+double StreamResponder::GetUnpaidFraction() const {
+  const bool has_scored_prompt =
+      long_event_ && formatter_->token_count() == 1 &&
+      runner_.content().generation.prompt_logprob_count;
+  return has_scored_prompt ? 0 : 1;
 }
 
 void StreamResponder::HandleTick() { RecordProgress(); }
@@ -92,7 +103,7 @@ void StreamResponder::ScheduleKeepAlive() {
                                 write_time = last_write_time_](auto error) {
     if (error || weak_self.expired() || state_ == State::kEnded) return;
     if (last_write_time_ == write_time) {
-      if (!exchange().IsWriteBlocked()) {
+      if (!exchange().IsWriteBlocked() && !long_event_) {
         exchange().WriteStream(kKeepAliveComment, /*is_urgent=*/false);
       }
       last_write_time_ = Clock::now();
@@ -151,37 +162,70 @@ bool StreamResponder::AwaitFirstAcknowledgement() {
 }
 
 void StreamResponder::WriteTokens() {
-  thread_local std::string event;
   TokenSource& source = runner_.source();
   exchange().Cork();
+  size_t byte_count = 0;
   for (int write_count = 0;
        formatter_->token_count() < runner_.deliverable_count() &&
-       !formatter_->is_finished() && !exchange().IsWriteBlocked();
+       !formatter_->is_finished() && !long_event_ &&
+       !exchange().IsWriteBlocked();
        ++write_count) {
-    if (write_count == kMaxWritesPerTurn) {
+    if (write_count == kMaxWritesPerTurn ||
+        byte_count >= exchange().GetMaxPieceSize() / 2) {
       exchange().Uncork();
-      return ScheduleAdvance(formatter_->token_count() <
+      return ScheduleAdvance(/*is_backlog=*/formatter_->token_count() <
                              source.recorded_token_count());
     }
     if (AwaitFirstAcknowledgement()) return;
-    event.clear();
-    const int position = formatter_->token_count();
-    const size_t text_end =
-        formatter_->AppendTokenEvent(source.GetToken(position), event);
-    const bool is_last = formatter_->is_finished();
-    // The first token carries the prompt's cost, so its text alone delivers it.
-    delivery_map_.AddToken(exchange().WriteMappedStream(
-        event, position == 0 ? text_end : event.size(), is_last));
-    RecordTokenWrite(position);
+    byte_count += StartEvent();
   }
   exchange().Uncork();
+  if (long_event_ && CanWrite()) ScheduleAdvance(/*is_backlog=*/true);
   if (source.tokens().size() > formatter_->token_count()) {
-    hold_cause_ = exchange().IsWriteBlocked() ? StreamGapCause::kClient
-                                              : StreamGapCause::kLedger;
+    hold_cause_ = exchange().IsWriteBlocked() || long_event_
+                      ? StreamGapCause::kClient
+                      : StreamGapCause::kLedger;
   }
   if (source.tokens().size() == formatter_->token_count())
     runner_.ContinueGeneration();
   LimitUnsentTokens();
+}
+
+size_t StreamResponder::StartEvent() {
+  thread_local LazyText event;
+  event.Clear();
+  const int position = formatter_->token_count();
+  const size_t text_end =
+      formatter_->AppendTokenEvent(runner_.source().GetToken(position), event);
+  // The first token carries the prompt's cost, so its text alone delivers it.
+  event.token_offsets().push_back(position == 0 ? text_end
+                                                : event.text().size());
+  const size_t byte_count = WritePiece(event);
+  if (!event.is_read())
+    long_event_ = std::make_unique<LazyText>(std::exchange(event, {}));
+  RecordTokenWrite(position);
+  return byte_count;
+}
+
+size_t StreamResponder::WritePiece(LazyText& event) {
+  thread_local ResponsePiece piece;
+  piece.Clear();
+  event.Read(exchange().GetMaxPieceSize(), piece);
+  const bool has_token = !piece.token_offsets.empty();
+  const uint64_t offset = exchange().WriteMappedStream(
+      piece.bytes, has_token ? piece.token_offsets.front() : piece.bytes.size(),
+      /*is_urgent=*/event.is_read() && formatter_->is_finished());
+  if (has_token) delivery_map_.AddToken(offset);
+  return piece.bytes.size();
+}
+
+void StreamResponder::ContinueLongEvent() {
+  for (size_t byte_count = 0;
+       is_backlog_turn() && CanWrite() && byte_count < kMaxBytesPerTurn;) {
+    byte_count += WritePiece(*long_event_);
+    if (long_event_->is_read()) return long_event_.reset();
+  }
+  if (CanWrite()) ScheduleAdvance(/*is_backlog=*/true);
 }
 
 // The Generation reports the gaps of tokens that were not held.

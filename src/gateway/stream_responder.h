@@ -1,6 +1,7 @@
 #ifndef MOESERVE_GATEWAY_STREAM_RESPONDER_H_
 #define MOESERVE_GATEWAY_STREAM_RESPONDER_H_
 
+#include <memory>
 #include <optional>
 
 #include "base/timer.h"
@@ -27,6 +28,7 @@ class StreamResponder : public Responder {
   };
 
   void Advance() override;
+  double GetUnpaidFraction() const override;
   void StartStream();
   // Returns true if the unwritten tokens should wait for a further one.
   // Advance() then runs at their deadline.
@@ -35,6 +37,12 @@ class StreamResponder : public Responder {
   // the acknowledgement of the first. Advance() runs when that wait ends.
   bool AwaitFirstAcknowledgement();
   void WriteTokens();
+  // Formats the next token's event, and writes its first piece. These two
+  // return the size of their piece.
+  size_t StartEvent();
+  size_t WritePiece(LazyText& event);
+  // Writes more of `long_event_`, in backlog turns.
+  void ContinueLongEvent();
   void RecordTokenWrite(int position);
   void LimitUnsentTokens();
   void ScheduleKeepAlive();
@@ -49,6 +57,8 @@ class StreamResponder : public Responder {
   State state_ = State::kStarting;
   std::optional<StreamFormatter> formatter_;  // Set by StartStream().
   DeliveryMap delivery_map_;                  // From the start position.
+  // An event of several pieces, until its last is written.
+  std::unique_ptr<LazyText> long_event_;
   TimePoint last_write_time_;
   TimePoint last_token_time_;
   // Set if the next token could not be written when it was due.

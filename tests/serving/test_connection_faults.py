@@ -1,6 +1,5 @@
 """Connections that are malformed, too many or cut off end alone, and visibly."""
 
-import ctypes
 import http.client
 import http.server
 import json
@@ -11,9 +10,7 @@ import socket
 import ssl
 import subprocess
 import threading
-import time
 import urllib.parse
-from pathlib import Path
 
 import psutil
 import pytest
@@ -155,26 +152,3 @@ def test_health_names_killed_expert_hosts(start_cluster):
     wait_until(lambda: b"no expert host is available" in client.request("GET", "/health").content,
                "the cause in /health", timeout=15)
     assert b"no expert host is available" in client.complete(SHORT_BODY).content
-
-
-def get_cpu_seconds_of_exited_threads(pid):
-    clock = ctypes.c_int()
-    assert ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock)) == 0
-    with freeze_processes([pid]):
-        return time.clock_gettime(clock.value) - sum(
-            int(path.read_text().split()[0]) / 1e9
-            for path in Path(f"/proc/{pid}/task").glob("*/schedstat"))
-
-
-def test_large_body_is_formatted_off_the_event_loop(start_cluster):
-    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
-    client = cluster.make_client()
-    body = LONG_BODY | {"prompt": "Hi", "max_tokens": 1000, "logprobs": 20}
-    [pid] = cluster.get_pids("gateway")
-    initial_seconds = get_cpu_seconds_of_exited_threads(pid)
-
-    choices = client.complete(body | {"prompt": ["Hi"] * 4}).parse_json()["choices"]
-
-    [reference] = cluster.run_reference([body])
-    assert choices[0]["logprobs"] == reference["logprobs"]
-    assert get_cpu_seconds_of_exited_threads(pid) > initial_seconds + 0.003

@@ -1,6 +1,7 @@
 #include "bench/request_simulation/client_connection.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace moeserve::request_simulation {
 namespace {
@@ -28,12 +29,19 @@ class ClientConnection::Exchange final : public HttpExchange {
     connection_.observer_ = observer;
   }
 
-  uint64_t SendMappedResponse(const HttpResponse& response,
-                              std::span<uint64_t> offsets) override {
+  uint64_t StartBody(const HttpResponse& response, size_t /*body_size*/,
+                     std::span<uint64_t> offsets) override {
     WriteHead(response, /*is_stream=*/false);
     connection_.Write(response.body, /*is_last=*/true);
     for (uint64_t& offset : offsets) offset += kHeadSize;
     return kHeadSize + response.body.size();
+  }
+
+  // A response has one piece.
+  size_t GetMaxPieceSize() const override { return SIZE_MAX; }
+  uint64_t ContinueBody(std::string_view /*piece*/,
+                        std::span<uint64_t> /*offsets*/) override {
+    std::abort();
   }
 
   void StartStream(const HttpResponse& head) override {

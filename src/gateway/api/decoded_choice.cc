@@ -21,19 +21,22 @@ size_t GetEscapedByteSize(std::string_view escaped) {
 
 DecodedChoice DecodeChoice(const Tokenizer& tokenizer,
                            const GenerationRequest& request,
-                           std::span<const SampledToken> tokens,
-                           std::string_view echoed_text) {
+                           const TokenGetter& get_token, int start_position,
+                           int end_position, std::string_view echoed_text) {
   DecodedChoice choice;
-  if (!tokens.empty()) choice.text = echoed_text;
+  if (start_position < end_position) choice.text = echoed_text;
   OutputDecoder decoder(tokenizer, request);
   size_t released_size = choice.text.size();
   size_t previous_size = released_size;
-  for (const SampledToken& token : tokens) {
+  for (int position = start_position; position < end_position; ++position) {
     if (decoder.finish_reason() != FinishReason::kNone) break;
+    SampledToken token = get_token(position);
     const DecodedToken decoded = decoder.DecodeToken(token.token);
     if (!request.is_prompt_only) {
       choice.token_ids.push_back(token.token);
       choice.text_offsets.push_back(decoded.text_offset);
+      if (request.sampling.top_logprob_count)
+        choice.sampled_tokens.push_back(std::move(token));
     }
     choice.text += decoded.text;
     released_size += decoded.text.size();

@@ -2,7 +2,7 @@
 #define MOESERVE_GATEWAY_API_DECODED_CHOICE_H_
 
 #include <cstdint>
-#include <span>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +12,8 @@
 
 namespace moeserve {
 
+using TokenGetter = std::function<SampledToken(int position)>;
+
 // The whole output of one choice.
 struct DecodedChoice {
   // A message that only calls tools has no content.
@@ -19,6 +21,8 @@ struct DecodedChoice {
 
   std::vector<TokenId> token_ids;  // Empty if the request is_prompt_only.
   std::vector<int> text_offsets;   // As in DecodedToken.
+  // Those of `token_ids`, if the request has their logprobs.
+  std::vector<SampledToken> sampled_tokens;
   std::string text;
   std::vector<ToolCall> tool_calls;
   // For each position, the size of the prefix that it ends in, of `text`
@@ -27,14 +31,14 @@ struct DecodedChoice {
   FinishReason finish_reason = FinishReason::kNone;
 };
 
-// Decodes `tokens` up to the end of a choice. Its text starts with
-// `echoed_text`, unless it has no position.
+// Decodes from `start_position` up to the end of a choice, or `end_position`.
+// Its text starts with `echoed_text`, unless it has no position.
 DecodedChoice DecodeChoice(const Tokenizer& tokenizer,
                            const GenerationRequest& request,
-                           std::span<const SampledToken> tokens,
-                           std::string_view echoed_text = {});
+                           const TokenGetter& get_token, int start_position,
+                           int end_position, std::string_view echoed_text = {});
 
-// Appends the offsets of FormattedBody. After `start_offset`, `body` must have
+// Appends the offsets of BodyFormatter. After `start_offset`, `body` must have
 // the content as the first string member `text_key`, and then the members
 // `name` and `arguments` of each call.
 void AppendTokenOffsets(const DecodedChoice& choice, std::string_view body,

@@ -20,9 +20,10 @@ void AppendJsonInteger(int64_t value, std::string& output) {
   output.append(digits.data(), digits.size());
 }
 
-void AppendJsonTokenIds(std::span<const TokenId> tokens, std::string& output) {
-  AppendJsonList(tokens, output,
-                 [&](TokenId token) { AppendJsonInteger(token, output); });
+void AppendJsonTokenIds(std::span<const TokenId> tokens, LazyText& output) {
+  output.AppendList(tokens.size(), [tokens](size_t index, std::string& text) {
+    AppendJsonInteger(tokens[index], text);
+  });
 }
 
 }  // namespace moeserve

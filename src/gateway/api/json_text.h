@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "gateway/api/lazy_text.h"
 #include "model/config.h"
 
 // Appends JSON values to a string, for output that is too frequent to build as
@@ -18,22 +19,22 @@ void AppendJsonString(std::string_view text, std::string& output);
 
 void AppendJsonInteger(int64_t value, std::string& output);
 
-void AppendJsonTokenIds(std::span<const TokenId> tokens, std::string& output);
+// `tokens` must stay valid until `output` is read.
+void AppendJsonTokenIds(std::span<const TokenId> tokens, LazyText& output);
 
 // Appends the elements that `append_element` writes for each of `elements`,
-// separated by commas, between the two characters of `brackets`.
+// separated by commas, between square brackets.
 template <typename Range, typename AppendElement>
 void AppendJsonList(const Range& elements, std::string& output,
-                    AppendElement append_element,
-                    std::string_view brackets = "[]") {
-  output += brackets[0];
+                    AppendElement append_element) {
+  output += '[';
   const char* separator = "";
   for (const auto& element : elements) {
     output += separator;
     separator = ",";
     append_element(element);
   }
-  output += brackets[1];
+  output += ']';
 }
 
 }  // namespace moeserve

@@ -4,7 +4,7 @@
 #include <charconv>
 #include <cmath>
 #include <iterator>
-#include <vector>
+#include <utility>
 
 #include "gateway/api/json_text.h"
 
@@ -34,47 +34,44 @@ void AppendChatEntry(const Tokenizer& tokenizer, TokenLogprob entry,
                  [&](unsigned char byte) { AppendJsonInteger(byte, output); });
 }
 
-}  // namespace
+const SampledToken& GetToken(const CompletionTokens& tokens, size_t index) {
+  if (tokens.first_prompt_token != nullptr && index-- == 0)
+    return *tokens.first_prompt_token;
+  const size_t scored_count = tokens.scored_prompt_tokens.size();
+  return index < scored_count ? tokens.scored_prompt_tokens[index]
+                              : tokens.output_tokens[index - scored_count];
+}
 
-void AppendCompletionLogprobs(const Tokenizer& tokenizer,
-                              std::span<const SampledToken> tokens,
-                              std::span<const int> text_offsets,
-                              bool starts_prompt, std::string& output) {
-  const SampledToken* unscored_token = starts_prompt ? tokens.data() : nullptr;
-  output += R"({"tokens":)";
-  AppendJsonList(tokens, output, [&](const SampledToken& token) {
-    AppendJsonString(tokenizer.GetLabel(token.token), output);
-  });
-  output += R"(,"token_logprobs":)";
-  AppendJsonList(tokens, output, [&](const SampledToken& token) {
-    if (&token == unscored_token) return void(output += "null");
-    AppendLogprob(token.logprob, output);
-  });
-  output += R"(,"top_logprobs":)";
-  const auto append_alternative = [&](TokenLogprob alternative) {
-    AppendJsonString(tokenizer.GetLabel(alternative.token), output);
+std::span<const TokenLogprob> GetAlternatives(const SampledToken& token,
+                                              size_t max_count) {
+  return std::span(token.top_logprobs)
+      .first(std::min(token.top_logprobs.size(), max_count));
+}
+
+// Unlike chat, completions list the sampled token whatever its rank.
+void AppendCompletionAlternatives(const Tokenizer& tokenizer,
+                                  const SampledToken& token,
+                                  int alternative_count, std::string& output) {
+  char separator = '{';
+  const auto append_entry = [&](TokenLogprob entry) {
+    output += std::exchange(separator, ',');
+    AppendJsonString(tokenizer.GetLabel(entry.token), output);
     output += ':';
-    AppendLogprob(alternative.logprob, output);
+    AppendLogprob(entry.logprob, output);
   };
-  AppendJsonList(tokens, output, [&](const SampledToken& token) {
-    if (&token == unscored_token) return void(output += "null");
-    // Unlike chat, completions list the sampled token whatever its rank.
-    std::vector<TokenLogprob> entries = token.top_logprobs;
-    if (std::ranges::count(entries, token.token, &TokenLogprob::token) == 0) {
-      entries.push_back({token.token, token.logprob});
-    }
-    AppendJsonList(entries, output, append_alternative, "{}");
-  });
-  output += R"(,"text_offset":)";
-  AppendJsonList(text_offsets, output,
-                 [&](int offset) { AppendJsonInteger(offset, output); });
+  const auto entries = GetAlternatives(token, alternative_count);
+  std::ranges::for_each(entries, append_entry);
+  if (std::ranges::count(entries, token.token, &TokenLogprob::token) == 0)
+    append_entry({token.token, token.logprob});
   output += '}';
 }
 
-void AppendPromptLogprobs(const Tokenizer& tokenizer,
-                          std::span<const SampledToken> tokens,
-                          int alternative_count, std::string& output) {
+void AppendPromptAlternatives(const Tokenizer& tokenizer,
+                              const SampledToken& token, int alternative_count,
+                              std::string& output) {
+  char separator = '{';
   const auto append_entry = [&](TokenLogprob entry, int rank) {
+    output += std::exchange(separator, ',');
     output += '"';
     AppendJsonInteger(entry.token, output);
     output += R"(":{"logprob":)";
@@ -85,36 +82,80 @@ void AppendPromptLogprobs(const Tokenizer& tokenizer,
     AppendJsonString(tokenizer.GetLabel(entry.token), output);
     output += '}';
   };
-  output += "[null";
-  for (const SampledToken& token : tokens) {
-    output += ",{";
-    append_entry({token.token, token.logprob}, token.rank);
-    const int count =
-        std::min<int>(alternative_count, token.top_logprobs.size());
-    for (int index = 0; index < count; ++index) {
-      if (token.top_logprobs[index].token == token.token) continue;
-      output += ',';
-      append_entry(token.top_logprobs[index], index + 1);
-    }
-    output += '}';
+  append_entry({token.token, token.logprob}, token.rank);
+  int rank = 0;
+  for (const TokenLogprob entry : GetAlternatives(token, alternative_count)) {
+    ++rank;
+    if (entry.token != token.token) append_entry(entry, rank);
   }
-  output += ']';
+  output += '}';
+}
+
+}  // namespace
+
+void AppendCompletionLogprobs(const Tokenizer& tokenizer,
+                              const CompletionTokens& tokens,
+                              int alternative_count, LazyText& output) {
+  const bool starts_prompt = tokens.first_prompt_token != nullptr;
+  const size_t count = (starts_prompt ? 1 : 0) +
+                       tokens.scored_prompt_tokens.size() +
+                       tokens.output_tokens.size();
+  output.text() += R"({"tokens":)";
+  output.AppendList(count, [=, &tokenizer](size_t index, std::string& text) {
+    AppendJsonString(tokenizer.GetLabel(GetToken(tokens, index).token), text);
+  });
+  output.text() += R"(,"token_logprobs":)";
+  output.AppendList(count, [=](size_t index, std::string& text) {
+    if (starts_prompt && index == 0) return void(text += "null");
+    AppendLogprob(GetToken(tokens, index).logprob, text);
+  });
+  output.text() += R"(,"top_logprobs":)";
+  output.AppendList(count, [=, &tokenizer](size_t index, std::string& text) {
+    if (starts_prompt && index == 0) return void(text += "null");
+    AppendCompletionAlternatives(tokenizer, GetToken(tokens, index),
+                                 alternative_count, text);
+  });
+  output.text() += R"(,"text_offset":)";
+  const size_t prompt_count = tokens.prompt_offsets.size();
+  output.AppendList(prompt_count + tokens.output_offsets.size(),
+                    [=](size_t index, std::string& text) {
+                      AppendJsonInteger(
+                          index < prompt_count
+                              ? tokens.prompt_offsets[index]
+                              : tokens.output_start_offset +
+                                    tokens.output_offsets[index - prompt_count],
+                          text);
+                    });
+  output.text() += '}';
+}
+
+void AppendPromptLogprobs(const Tokenizer& tokenizer,
+                          std::span<const SampledToken> tokens,
+                          int alternative_count, LazyText& output) {
+  output.AppendList(1 + tokens.size(),
+                    [=, &tokenizer](size_t index, std::string& text) {
+                      if (index == 0) return void(text += "null");
+                      AppendPromptAlternatives(tokenizer, tokens[index - 1],
+                                               alternative_count, text);
+                    });
 }
 
 void AppendChatLogprobs(const Tokenizer& tokenizer,
                         std::span<const SampledToken> tokens,
-                        std::string& output) {
-  output += R"({"content":)";
-  AppendJsonList(tokens, output, [&](const SampledToken& token) {
-    AppendChatEntry(tokenizer, {token.token, token.logprob}, output);
-    output += R"(,"top_logprobs":)";
-    AppendJsonList(token.top_logprobs, output, [&](TokenLogprob alternative) {
-      AppendChatEntry(tokenizer, alternative, output);
-      output += '}';
-    });
-    output += '}';
-  });
-  output += R"(,"refusal":null})";
+                        LazyText& output) {
+  output.text() += R"({"content":)";
+  output.AppendList(
+      tokens.size(), [tokens, &tokenizer](size_t index, std::string& text) {
+        const SampledToken& token = tokens[index];
+        AppendChatEntry(tokenizer, {token.token, token.logprob}, text);
+        text += R"(,"top_logprobs":)";
+        AppendJsonList(token.top_logprobs, text, [&](TokenLogprob alternative) {
+          AppendChatEntry(tokenizer, alternative, text);
+          text += '}';
+        });
+        text += '}';
+      });
+  output.text() += R"(,"refusal":null})";
 }
 
 }  // namespace moeserve

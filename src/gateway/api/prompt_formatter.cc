@@ -1,7 +1,6 @@
 #include "gateway/api/prompt_formatter.h"
 
-#include <algorithm>
-
+#include "gateway/api/json_text.h"
 #include "gateway/api/logprobs_formatter.h"
 #include "model/text/utf8_decoder.h"
 
@@ -13,8 +12,9 @@ PromptFormatter::PromptFormatter(const Tokenizer& tokenizer,
     : tokenizer_(&tokenizer),
       options_(options),
       top_logprob_count_(request.sampling.top_logprob_count) {
+  if (options.return_token_ids) token_ids_ = request.prompt;
   if (!options.echo) return;
-  first_token_ = request.prompt.front();
+  first_token_.token = request.prompt.front();
   Utf8Decoder decoder;
   for (const TokenId token : request.prompt) {
     const std::string_view bytes = tokenizer.GetBytes(token);
@@ -32,38 +32,33 @@ std::span<const SampledToken> PromptFormatter::GetScoredTokens() const {
 
 void PromptFormatter::AppendLogprobs(std::span<const SampledToken> tokens,
                                      std::span<const int> text_offsets,
-                                     bool are_first,
-                                     std::string& output) const {
-  if (!top_logprob_count_) return void(output += "null");
+                                     bool are_first, LazyText& output) const {
+  if (!top_logprob_count_) return void(output.text() += "null");
   if (options_.is_chat) return AppendChatLogprobs(*tokenizer_, tokens, output);
-  if (!options_.echo) {
-    return AppendCompletionLogprobs(*tokenizer_, tokens, text_offsets,
-                                    /*starts_prompt=*/false, output);
+  CompletionTokens all_tokens{.output_tokens = tokens,
+                              .output_offsets = text_offsets,
+                              .output_start_offset = echoed_character_count_};
+  if (options_.echo && are_first) {
+    all_tokens.first_prompt_token = &first_token_;
+    all_tokens.scored_prompt_tokens = GetScoredTokens();
+    all_tokens.prompt_offsets = echoed_offsets_;
   }
-  std::vector<SampledToken> all_tokens;
-  std::vector<int> all_offsets;
-  if (are_first) {
-    all_offsets = echoed_offsets_;
-    all_tokens.push_back({.token = first_token_});
-    for (const SampledToken& token : GetScoredTokens()) {
-      // `prompt_logprobs` may have more alternatives.
-      auto& alternatives = all_tokens.emplace_back(token).top_logprobs;
-      alternatives.resize(
-          std::min<size_t>(alternatives.size(), *top_logprob_count_));
-    }
-  }
-  all_tokens.insert(all_tokens.end(), tokens.begin(), tokens.end());
-  for (const int offset : text_offsets)
-    all_offsets.push_back(echoed_character_count_ + offset);
-  AppendCompletionLogprobs(*tokenizer_, all_tokens, all_offsets,
-                           /*starts_prompt=*/are_first, output);
+  // `prompt_logprobs` may have more alternatives.
+  AppendCompletionLogprobs(*tokenizer_, all_tokens, *top_logprob_count_,
+                           output);
 }
 
-void PromptFormatter::AppendPromptLogprobsField(std::string& output) const {
+void PromptFormatter::AppendPromptLogprobsField(LazyText& output) const {
   if (!options_.prompt_logprob_count) return;
-  output += R"(,"prompt_logprobs":)";
+  output.text() += R"(,"prompt_logprobs":)";
   AppendPromptLogprobs(*tokenizer_, GetScoredTokens(),
                        *options_.prompt_logprob_count, output);
+}
+
+void PromptFormatter::AppendTokenIdsField(LazyText& output) const {
+  if (!options_.return_token_ids) return;
+  output.text() += R"(,"prompt_token_ids":)";
+  AppendJsonTokenIds(token_ids_, output);
 }
 
 }  // namespace moeserve

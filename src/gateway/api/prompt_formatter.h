@@ -7,13 +7,16 @@
 #include <string>
 #include <vector>
 
+#include "gateway/api/lazy_text.h"
 #include "gateway/api/response_options.h"
 #include "model/generation_request.h"
 #include "model/text/tokenizer.h"
 
 namespace moeserve {
 
-// Formats what `echo` and `prompt_logprobs` add to the choices of one prompt.
+// Formats what `echo`, `prompt_logprobs` and `return_token_ids` add to the
+// choices of one prompt. An output refers to the formatter and to the spans
+// until it is read.
 class PromptFormatter {
  public:
   // `tokenizer` must outlive the formatter; the other arguments need not.
@@ -33,10 +36,12 @@ class PromptFormatter {
   // the prompt, and if they `are_first` in their choice, so do they.
   void AppendLogprobs(std::span<const SampledToken> tokens,
                       std::span<const int> text_offsets, bool are_first,
-                      std::string& output) const;
+                      LazyText& output) const;
 
-  // Appends a field with its leading comma, or nothing if it was not requested.
-  void AppendPromptLogprobsField(std::string& output) const;
+  // These append a field with its leading comma, or nothing if it was not
+  // requested.
+  void AppendPromptLogprobsField(LazyText& output) const;
+  void AppendTokenIdsField(LazyText& output) const;
 
  private:
   std::span<const SampledToken> GetScoredTokens() const;
@@ -44,7 +49,8 @@ class PromptFormatter {
   const Tokenizer* tokenizer_;
   ResponseOptions options_;
   std::optional<int> top_logprob_count_;
-  TokenId first_token_ = 0;  // Of the prompt.
+  std::vector<TokenId> token_ids_;  // Empty without `return_token_ids`.
+  SampledToken first_token_;        // Of the prompt.
   std::shared_ptr<const std::vector<SampledToken>> scored_tokens_;
   std::string echoed_text_;
   std::vector<int> echoed_offsets_;  // As in DecodedToken.

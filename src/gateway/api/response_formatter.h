@@ -3,13 +3,11 @@
 
 #include <cstdint>
 #include <memory>
-#include <span>
 #include <string>
-#include <string_view>
-#include <vector>
 
 #include "gateway/api/choice_decoder.h"
 #include "gateway/api/error.h"
+#include "gateway/api/lazy_text.h"
 #include "gateway/api/prompt_formatter.h"
 #include "gateway/api/response_fields.h"
 #include "gateway/api/response_options.h"
@@ -19,9 +17,6 @@
 #include "model/text/tokenizer.h"
 
 namespace moeserve {
-
-// Returns the JSON object of a `usage` field.
-std::string FormatUsage(const TokenUsage& usage);
 
 // Formats the server-sent events of one request. Give it every output token in
 // order, from position 0. An event depends only on the tokens up to its own, so
@@ -35,9 +30,10 @@ class StreamFormatter {
                   const ResponseOptions& options, const ResponseHeader& header);
 
   // Appends the event of the next position. Its finish_reason is always null.
-  // Requires !is_finished(). Returns the size of the
-  // prefix of `output` that has the token's text, as in FormattedBody.
-  size_t AppendTokenEvent(const SampledToken& token, std::string& output);
+  // Requires !is_finished(). Returns the size of the prefix of `event.text()`
+  // that has the token's text, as in BodyFormatter. Read all of `event` before
+  // the next token.
+  size_t AppendTokenEvent(SampledToken token, LazyText& event);
 
   // Advances past a token that the client already has. Same requirement.
   void SkipToken(const SampledToken& token);
@@ -61,9 +57,8 @@ class StreamFormatter {
                      std::string& output) const;
   // Appends an event up to the end of the field `index`.
   void OpenChoice(int choice_index, std::string& output) const;
-  void AppendRoleEventsOnce(std::string& output);
-  // Returns an empty string after the first call.
-  std::string TakePromptTokenIdsField();
+  void AppendRoleEventsOnce(LazyText& events);
+  void AppendPromptTokenIdsOnce(LazyText& output);
 
   ChoiceDecoder decoder_;
   PromptFormatter prompt_formatter_;
@@ -73,45 +68,14 @@ class StreamFormatter {
   std::string request_id_;
   uint64_t model_fingerprint_;
   std::string event_prefix_;
-  std::string prompt_token_ids_field_;
+  // Of the last event, which may refer to them.
+  SampledToken token_;
+  int text_offset_ = 0;
+  bool has_prompt_token_ids_ = false;
   bool has_role_event_ = false;
   // Null unless `options_.is_responses_api`.
   std::unique_ptr<ResponsesApiFormatter> responses_formatter_;
 };
-
-// The choices of one prompt, one after another. If `tokens` ends before the
-// stop condition of one, its finish_reason is "cancelled".
-struct PromptOutput {
-  const GenerationRequest* request = nullptr;
-  std::span<const SampledToken> tokens;
-};
-
-struct FormattedBody {
-  std::string json;
-  // For each token of each choice, the size of the prefix of `json` that
-  // delivers it: up to the last byte of its text. A token without text needs
-  // the next byte, and none needs more than the text's closing quote. No other
-  // data of a token precedes that quote. The names and arguments of tool calls
-  // continue the text.
-  std::vector<uint64_t> token_offsets;
-};
-
-// Returns the body of a non-streaming response. `usage` is the sum over
-// `outputs`.
-FormattedBody FormatResponseBody(const Tokenizer& tokenizer,
-                                 const ResponseOptions& options,
-                                 const ResponseHeader& header,
-                                 std::span<const PromptOutput> outputs,
-                                 const TokenUsage& usage);
-
-// Returns one line of `moeserve reference`, without the newline: `token_ids`,
-// `text`, any `tool_calls`, `finish_reason`, `expert_calls` and, if requested,
-// `logprobs` and `prompt_logprobs` exactly as in a non-streaming response.
-// `choice` has one choice.
-std::string FormatReferenceResult(const Tokenizer& tokenizer,
-                                  const ResponseOptions& options,
-                                  const PromptOutput& choice,
-                                  int64_t expert_calls);
 
 }  // namespace moeserve
 

@@ -14,10 +14,10 @@ void BenchmarkTokenEvent(benchmark::State& state) {
       {.max_tokens = std::numeric_limits<int>::max(), .ignore_eos = true},
       {.include_usage = true, .return_token_ids = true},
       {"cmpl-0123456789abcdef0123456789abcdef", 1800000000, "moe-standard"});
-  std::string output;
+  LazyText output;
   TokenId token = 0;
   for ([[maybe_unused]] auto iteration : state) {
-    output.clear();
+    output.Clear();
     token = (token + 37) % tokenizer.vocabulary_size();
     formatter.AppendTokenEvent({token}, output);
     benchmark::DoNotOptimize(output);

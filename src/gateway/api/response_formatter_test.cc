@@ -9,6 +9,7 @@
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "boost/json.hpp"
+#include "gateway/api/body_formatter.h"
 #include "gateway/api/constraint_fields.h"
 #include "gmock/gmock.h"
 #include "gtest/gtest.h"
@@ -37,19 +38,30 @@ class ResponseFormatterTest : public ::testing::Test {
       if (position < start) {
         formatter.SkipToken(tokens_[position]);
       } else {
-        formatter.AppendTokenEvent(tokens_[position], output);
+        LazyText event;
+        formatter.AppendTokenEvent(tokens_[position], event);
+        output += event.ReadAll();
       }
     }
     formatter.AppendFinalEvents(kUsage, output);
     return absl::StrSplit(output, "\n\ndata: ", absl::SkipEmpty());
   }
 
-  std::string FormatBody() {
-    const PromptOutput choice = {&request_, tokens_};
-    FormattedBody body =
-        FormatResponseBody(tokenizer_, options_, header_, {&choice, 1}, kUsage);
-    token_offsets_ = std::move(body.token_offsets);
-    return body.json;
+  std::string FormatBody(size_t max_piece_size = 7) {
+    BodyFormatter formatter(
+        tokenizer_, options_, header_,
+        {{&request_, static_cast<int>(tokens_.size()),
+          [this](int position) { return tokens_[position]; }}},
+        kUsage);
+    std::string body;
+    token_offsets_.clear();
+    for (ResponsePiece piece; !formatter.is_finished(); body += piece.bytes) {
+      formatter.ReadPiece(max_piece_size, piece);
+      EXPECT_LE(piece.bytes.size(), max_piece_size);
+      for (const uint64_t offset : piece.token_offsets)
+        token_offsets_.push_back(body.size() + offset);
+    }
+    return body;
   }
 
   // Returns the part of the body that delivers each token, from the start of
@@ -187,6 +199,43 @@ TEST_F(ResponseFormatterTest, LogprobsRoundTripExactly) {
   }
 }
 
+TEST_F(ResponseFormatterTest, BodyAndOffsetsDoNotDependOnThePieceSize) {
+  request_.sampling.top_logprob_count = 1;
+  request_.choice_count = 3;
+  request_.max_tokens = 2;
+  tokens_.front().prompt_logprobs =
+      std::make_shared<std::vector<SampledToken>>(1, tokens_.back());
+  for (const bool is_chat : {false, true}) {
+    options_ = {.is_chat = is_chat,
+                .return_token_ids = true,
+                .echo = !is_chat,
+                .prompt_logprob_count = 1};
+    const std::string expected_body = FormatBody(SIZE_MAX);
+    const std::vector<uint64_t> expected_offsets = token_offsets_;
+    ASSERT_EQ(json::parse(expected_body).at("choices").as_array().size(), 3);
+
+    for (size_t size = 1; size < expected_body.size(); ++size) {
+      ASSERT_EQ(FormatBody(size), expected_body) << size;
+      ASSERT_EQ(token_offsets_, expected_offsets) << size;
+    }
+  }
+}
+
+TEST(LazyTextTest, FormatsOnlyTheElementsOfThePiece) {
+  LazyText text;
+  int element_count = 0;
+  text.AppendList(1'000'000, [&](size_t /*index*/, std::string& output) {
+    ++element_count;
+    output += "null";
+  });
+  ResponsePiece piece;
+
+  text.Read(12, piece);
+
+  EXPECT_EQ(piece.bytes, "[null,null,n");
+  EXPECT_EQ(element_count, 3);
+}
+
 TEST_F(ResponseFormatterTest, CancelledOutputEndsWithWithheldText) {
   request_.stop_strings = {"\"\n never"};
   tokens_.resize(4);
@@ -287,10 +336,11 @@ TEST_F(ResponseFormatterTest, ReturnsTheEndOfAStreamedTokensText) {
          {std::pair{tokens_.back().token, R"(":" the)"},
           std::pair{TokenId{kEosToken}, R"(":"")"}}) {
       StreamFormatter formatter(tokenizer_, request_, options, header_);
-      std::string output;
+      LazyText event;
 
-      const size_t size = formatter.AppendTokenEvent({token}, output);
+      const size_t size = formatter.AppendTokenEvent({token}, event);
 
+      const std::string output = event.ReadAll();
       EXPECT_THAT(output.substr(0, size), ::testing::EndsWith(expected));
       EXPECT_LE(size, output.rfind(R"(,"logprobs":)"));
     }

@@ -6,10 +6,10 @@
 
 #include "absl/strings/str_join.h"
 #include "base/json/json_fields.h"
+#include "gateway/api/body_formatter.h"
 #include "gateway/api/error.h"
 #include "gateway/api/field_reader.h"
 #include "gateway/api/request_parser.h"
-#include "gateway/api/response_formatter.h"
 #include "model/reference/token_loop.h"
 #include "model/reference/verifier.h"
 
@@ -32,7 +32,7 @@ absl::StatusOr<LineResult> GenerateLine(const ReferenceModel& model,
     for (ReferenceOutput& output : outputs) {
       output.tokens[0].prompt_logprobs = outputs[0].tokens[0].prompt_logprobs;
       results.push_back(FormatReferenceResult(tokenizer, parsed.options,
-                                              {&request, output.tokens},
+                                              request, output.tokens,
                                               output.expert_call_count));
     }
   }

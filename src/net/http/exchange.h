@@ -61,14 +61,24 @@ class HttpExchange {
 
   // Sends a complete response and returns its end offset.
   uint64_t SendResponse(const HttpResponse& response) {
-    return SendMappedResponse(response, {});
+    return StartBody(response, response.body.size(), {});
   }
 
-  // Like SendResponse(). `offsets` are sizes of prefixes of the body, in
-  // ascending order and below its size. Each is replaced by the offset whose
-  // acknowledgement lets the client read that prefix. Any requires an observer.
-  virtual uint64_t SendMappedResponse(const HttpResponse& response,
-                                      std::span<uint64_t> offsets) = 0;
+  // Like SendResponse(), but `response.body` is only the first piece of
+  // `body_size` bytes. `offsets` are sizes of prefixes of the piece, in
+  // ascending order and before the body's end. Each is replaced by the offset
+  // whose acknowledgement lets the client read that prefix. Any requires an
+  // observer.
+  virtual uint64_t StartBody(const HttpResponse& response, size_t body_size,
+                             std::span<uint64_t> offsets) = 0;
+
+  // Likewise sends the next piece, which must not be empty.
+  virtual uint64_t ContinueBody(std::string_view piece,
+                                std::span<uint64_t> offsets) = 0;
+
+  // A response that writes at most this much at a time, and nothing while
+  // IsWriteBlocked(), is never dropped for the server's memory limit.
+  virtual size_t GetMaxPieceSize() const = 0;
 
   // Sends the status and headers of a response whose length is unknown.
   virtual void StartStream(const HttpResponse& head) = 0;

@@ -21,6 +21,8 @@ constexpr Duration kLingerTimeout = std::chrono::seconds(5);
 constexpr Duration kMinDeliveryPollDelay = std::chrono::microseconds(250);
 constexpr Duration kMaxDeliveryPollDelay = std::chrono::milliseconds(50);
 constexpr Duration kClosePollInterval = std::chrono::milliseconds(200);
+constexpr size_t kMinPieceSize = 1 << 10;
+constexpr size_t kMaxPieceSize = 64 << 10;
 constexpr std::string_view kLineEnd = "\r\n";
 
 // Returns `data` as a chunk. The result is reused by the next call, so that a
@@ -254,22 +256,49 @@ std::string HttpConnection::FormatHead(const HttpResponse& response,
   return head;
 }
 
-uint64_t HttpConnection::SendMappedResponse(const HttpResponse& response,
-                                            std::span<uint64_t> offsets) {
-  is_response_complete_ = true;
+uint64_t HttpConnection::StartBody(const HttpResponse& response,
+                                   size_t body_size,
+                                   std::span<uint64_t> offsets) {
+  std::string bytes = FormatHead(response, body_size);
+  for (uint64_t& offset : offsets) offset += bytes.size();
+  unwritten_body_size_ = bytes.size() + (is_head_request_ ? 0 : body_size);
+  if (!is_head_request_) bytes.append(response.body);
+  return ContinueBody(bytes, offsets);
+}
+
+uint64_t HttpConnection::ContinueBody(std::string_view piece,
+                                      std::span<uint64_t> offsets) {
+  unwritten_body_size_ -= piece.size();
+  is_response_complete_ = unwritten_body_size_ == 0;
   if (!IsConnected()) {
     const uint64_t end_offset = Write(kLineEnd);
     std::ranges::fill(offsets, end_offset);
     return end_offset;
   }
-  std::string bytes = FormatHead(response, response.body.size());
-  for (uint64_t& offset : offsets) offset += bytes.size();
-  if (!is_head_request_) bytes.append(response.body);
-  if (observer_ == nullptr) return Write(bytes, /*is_last=*/!is_keep_alive_);
+  if (observer_ == nullptr)
+    return Write(piece, /*is_last=*/is_response_complete_ && !is_keep_alive_);
   // A FIN would distort the delivered offset, which an observer reads. The last
   // byte is a segment of its own, for the reason given in WriteMappedStream().
-  socket_.WriteMapped({bytes.data(), bytes.size() - 1}, offsets);
-  return Write({&bytes.back(), 1});
+  const size_t mapped_size = piece.size() - (is_response_complete_ ? 1 : 0);
+  socket_.WriteMapped(piece.substr(0, mapped_size), offsets);
+  if (is_response_complete_) return Write(piece.substr(mapped_size));
+  HandleWrite();
+  return socket_.written_offset();
+}
+
+// Half of the memory is enough for a piece of every connection.
+size_t HttpConnection::GetMaxPieceSize() const {
+  const HttpLimits& limits = server_.limits_;
+  return std::clamp(limits.max_buffered_bytes / 2 / limits.max_connection_count,
+                    kMinPieceSize, kMaxPieceSize);
+}
+
+// The margin is for TLS records, and for the small events before a piece.
+size_t HttpConnection::CountUnreservedBytes() const {
+  if (observer_ == nullptr) return buffered_byte_count_;
+  return buffered_byte_count_ -
+         std::min({buffered_byte_count_, socket_.unsent_byte_count(),
+                   GetMaxPieceSize() * 3 / 2});
 }
 
 void HttpConnection::StartStream(const HttpResponse& head) {

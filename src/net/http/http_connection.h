@@ -41,10 +41,15 @@ class HttpConnection
     return state_ == State::kResponding || state_ == State::kFlushing;
   }
   size_t buffered_byte_count() const { return buffered_byte_count_; }
+  // Returns those bytes without the piece that a billed response may hold.
+  size_t CountUnreservedBytes() const;
 
   void SetObserver(Observer* observer) override { observer_ = observer; }
-  uint64_t SendMappedResponse(const HttpResponse& response,
-                              std::span<uint64_t> offsets) override;
+  uint64_t StartBody(const HttpResponse& response, size_t body_size,
+                     std::span<uint64_t> offsets) override;
+  uint64_t ContinueBody(std::string_view piece,
+                        std::span<uint64_t> offsets) override;
+  size_t GetMaxPieceSize() const override;
   void StartStream(const HttpResponse& head) override;
   uint64_t WriteMappedStream(std::string_view data, size_t prefix_size,
                              bool is_urgent) override;
@@ -107,6 +112,7 @@ class HttpConnection
   bool has_client_requested_close_ = false;
   bool is_head_request_ = false;
   bool is_response_complete_ = false;
+  size_t unwritten_body_size_ = 0;
   std::optional<uint64_t> watched_offset_;
   boost::asio::steady_timer delivery_timer_;
   boost::asio::steady_timer close_poll_timer_;

@@ -141,8 +141,10 @@ void HttpServer::AddBufferedBytes(ptrdiff_t byte_count) {
 
 void HttpServer::DropLargestBuffers() {
   auto connections = ListConnections();
-  std::ranges::sort(connections, std::greater(),
-                    &HttpConnection::buffered_byte_count);
+  std::ranges::sort(connections, std::greater(), [](const auto& connection) {
+    return std::pair(connection->CountUnreservedBytes(),
+                     connection->buffered_byte_count());
+  });
   // The margin amortizes the sort.
   const size_t target_byte_count = limits_.max_buffered_bytes / 8 * 7;
   for (const auto& connection : connections) {

@@ -29,7 +29,8 @@ struct HttpHandlers {
 
 // An HTTP/1.1 server on one event loop. At the connection limit, a new
 // connection replaces the one that has gone longest without a request in
-// service. At the memory limit, the largest buffers are dropped.
+// service. At the memory limit, the largest buffers are dropped, and pieces
+// of observed responses last.
 class HttpServer {
  public:
   // A null `tls_context` selects plaintext.

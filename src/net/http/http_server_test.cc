@@ -279,12 +279,18 @@ TEST_F(HttpServerTest, ReportsDeliveryOnlyAfterClientReads) {
 
 TEST_F(HttpServerTest, MapsEachPrefixOfBodyToItsDelivery) {
   constexpr size_t kBodySize = 200'000;
+  constexpr size_t kPieceSize = 100;
   StartServer();
   tcp::socket client = Connect(kRequest);
   const auto exchange = TakeExchange();
   std::vector<uint64_t> offsets(kBodySize - 1);
   std::iota(offsets.begin(), offsets.end(), 1);
-  exchange->SendMappedResponse({.body = std::string(kBodySize, 'x')}, offsets);
+  exchange->StartBody({.body = std::string(kPieceSize, 'x')}, kBodySize,
+                      std::span(offsets).first(kPieceSize));
+  for (size_t index = kPieceSize; index < offsets.size(); ++index)
+    offsets[index] -= kPieceSize;
+  exchange->ContinueBody(std::string(kBodySize - kPieceSize, 'x'),
+                         std::span(offsets).subspan(kPieceSize));
 
   exchange->Abort();
 
@@ -425,6 +431,22 @@ TEST_F(HttpServerTest, EvictsOnlyIdleConnectionsAtLimit) {
   EXPECT_EQ(Read(idle_client), "");
   EXPECT_EQ(Read(excess_client), "");
   EXPECT_TRUE(first_exchange->IsConnected() && second_exchange->IsConnected());
+}
+
+TEST_F(HttpServerTest, DropsSmallerRequestBeforeThePieceOfAResponse) {
+  StartServer({.max_buffered_bytes = 1500});
+  tcp::socket client = Connect(kRequest);
+  const auto exchange = TakeExchange();
+  exchange->StartStream({});
+  exchange->Cork();
+  exchange->WriteStream(std::string(exchange->GetMaxPieceSize(), 'x'),
+                        /*is_urgent=*/false);
+
+  tcp::socket upload = Connect(
+      "PUT / HTTP/1.1\r\nContent-Length: 9000\r\n\r\n" + std::string(700, 'x'));
+
+  EXPECT_THAT(Read(upload, "full"), HasSubstr("503"));
+  EXPECT_TRUE(exchange->IsConnected());
 }
 
 TEST_F(HttpServerTest, RefusesLargestRequestAtMemoryLimit) {

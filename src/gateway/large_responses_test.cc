@@ -1,0 +1,121 @@
+#include <fmt/format.h>
+
+#include <boost/json/parse.hpp>
+
+#include "gateway/gateway_fixture_testing.h"
+#include "gmock/gmock.h"
+
+namespace moeserve {
+namespace {
+
+class LargeResponseTest : public GatewayFixture {
+ protected:
+  static constexpr size_t kPieceSize = 1000;
+
+  // The client takes `write_limit` pieces.
+  FakeExchange& SendBody(const std::string& body,
+                         uint64_t write_limit = FakeExchange::kNoLimit) {
+    FakeExchange& client = Send("POST", "/v1/completions", body);
+    client.set_max_piece_size(kPieceSize);
+    client.SetWriteLimit(write_limit);
+    return client;
+  }
+
+  // Its first event has 16 kB of ids, and then the text.
+  static std::string MakeLongEventBody() {
+    return fmt::format(
+        R"({{"prompt":[{}],"max_tokens":3,"stream":true,"echo":true,)"
+        R"("return_token_ids":true}})",
+        fmt::join(std::vector<int>(4000, 900), ","));
+  }
+
+  void WaitUntilBlocked(const FakeExchange& client) {
+    WaitUntil([&] { return client.IsWriteBlocked(); });
+    WaitForEnd(Send("GET", "/v1/usage"));  // Lets further turns run.
+  }
+
+  const std::string body_ = MakeBody(1000, R"("logprobs":0,"n":2,"seed":1)");
+};
+
+TEST_F(LargeResponseTest, BodyIsWrittenAsFastAsItIsRead) {
+  const FakeExchange& whole =
+      WaitForEnd(Send("POST", "/v1/completions", body_));
+  FakeExchange& client = SendBody(body_, /*write_limit=*/3);
+
+  WaitUntilBlocked(client);
+
+  EXPECT_EQ(client.response().body.size(), 3 * kPieceSize);
+  EXPECT_EQ(client.content_length(), whole.response().body.size());
+  client.SetWriteLimit(FakeExchange::kNoLimit);
+  EXPECT_EQ(WaitForEnd(client).response().body.size(), client.content_length());
+  EXPECT_EQ(client.GetBodyField("/choices"), whole.GetBodyField("/choices"));
+  ExpectRecord(client.GetHeader("x-request-id"), "completed", CountCalls(2000));
+}
+
+TEST_F(LargeResponseTest, EachTurnOfTheEventLoopWritesABoundedPart) {
+  const FakeExchange& client =
+      SendBody(MakeBody(1000, R"("logprobs":0,"n":32)"));
+  size_t max_turn_size = 0;
+
+  for (size_t size = 0; !client.is_released();) {
+    event_loop_.run_one();
+    if (!client.has_response()) continue;
+    const size_t previous_size =
+        std::exchange(size, client.response().body.size());
+    max_turn_size = std::max(max_turn_size, size - previous_size);
+  }
+
+  EXPECT_GT(client.response().body.size(), 1'000'000);
+  EXPECT_LT(max_turn_size, 140'000);
+}
+
+TEST_F(LargeResponseTest, BodyThatEndsEarlyIsBilledItsDeliveredPieces) {
+  FakeExchange& client = SendBody(body_, /*write_limit=*/20);
+  WaitUntilBlocked(client);
+  ASSERT_THAT(client.response().body, testing::HasSubstr("token_logprobs"));
+
+  client.Disconnect();
+
+  ExpectRecord(WaitForEnd(client).GetHeader("x-request-id"), "failed",
+               CountCalls(1000));
+}
+
+TEST_F(LargeResponseTest, CancelResetsABodyThatIsNotRead) {
+  FakeExchange& client = SendBody(body_, /*write_limit=*/20);
+  WaitUntilBlocked(client);
+  const std::string id = client.GetHeader("x-request-id");
+
+  WaitForEnd(Send("POST", "/v1/requests/" + id + "/cancel"));
+
+  EXPECT_FALSE(WaitForEnd(client).IsConnected());
+  ExpectRecord(id, "cancelled", CountCalls(1000));
+}
+
+TEST_F(LargeResponseTest, CancelledStreamCompletesItsEventBeforeItsEnd) {
+  FakeExchange& client = SendBody(MakeLongEventBody(), /*write_limit=*/2);
+  WaitUntilBlocked(client);
+  ASSERT_EQ(client.write_count(), 2);
+  const std::string id = client.GetHeader("x-request-id");
+
+  DeliverOwnerNotice(*context_, {id, context_->owners.begin()->first.second},
+                     OwnerNotice::kCancelRequested);
+  client.SetWriteLimit(FakeExchange::kNoLimit);
+
+  const std::string text =
+      fmt::format("{}", fmt::join(WaitForEnd(client).events(), ""));
+  EXPECT_EQ(boost::json::parse(text.substr(text.find('{'))).at("position"), 0);
+  EXPECT_THAT(client.terminal_events(),
+              testing::HasSubstr(R"("completion_tokens":1,)"));
+}
+
+TEST_F(LargeResponseTest, LongEventIsNotBilledBeforeItsText) {
+  FakeExchange& client = SendBody(MakeLongEventBody(), /*write_limit=*/2);
+  WaitUntilBlocked(client);
+
+  client.Disconnect();
+
+  ExpectRecord(WaitForEnd(client).GetHeader("x-request-id"), "failed", 0);
+}
+
+}  // namespace
+}  // namespace moeserve
