@@ -117,8 +117,9 @@ struct GenerationEndpoints::PendingRequest {
   RequestKind kind;
   absl::StatusOr<ParsedRequest> parsed;
   ReferencedAnswers answers;
-  std::string unresolved_hash;  // Of the request without the answers' texts.
-  std::optional<ParsedRequest> unresolved;   // That request, if it has a key.
+  // Both only with a key, and of the request without the answers' texts.
+  std::string body_hash;
+  std::optional<ParsedRequest> unresolved;
   std::optional<ApiError> resolution_error;  // Only a repeat can succeed.
   GrammarLookup grammar_lookup;
   AdmissionRequest admission;  // Of one stream until the body is parsed.
@@ -202,6 +203,18 @@ void GenerationEndpoints::ParseRequest(
         std::bind_front(&ReferencedAnswers::FindAnswer, &pending->answers),
         std::bind_front(&GrammarCache::GetGrammar, &grammars_,
                         std::ref(pending->grammar_lookup)));
+    // A referenced answer can grow or expire before a repeat, so only the first
+    // parse, which has no answers, is hashed.
+    const ReferencedAnswers& answers = pending->answers;
+    if (pending->admission.idempotency_key.empty() || answers.is_loaded())
+      return;
+    if (pending->parsed.ok())
+      pending->body_hash = HashRequest(*pending->parsed);
+    if (!answers.needs_load()) return;
+    pending->body_hash =
+        ComputeSha256(answers.id_list() + (pending->parsed.ok()
+                                               ? pending->body_hash
+                                               : pending->call.request.body));
   };
   worker_.Submit({.tenant = pending->call.tenant,
                   .body_size = pending->call.request.body.size(),
@@ -233,10 +246,6 @@ bool GenerationEndpoints::HandleParsedRequest(
     return false;
   }
   if (pending->answers.needs_load()) {
-    pending->unresolved_hash =
-        ComputeSha256(pending->answers.id_list() +
-                      (pending->parsed.ok() ? HashRequest(*pending->parsed)
-                                            : call.request.body));
     if (pending->parsed.ok() && !pending->admission.idempotency_key.empty()) {
       pending->unresolved = *std::move(pending->parsed);
     }
@@ -331,12 +340,7 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
                             EstimateModelFreeTime(parsed, call.tenant) +
                             pending.grammar_lookup.compilation_time);
   const std::string& key = pending.admission.idempotency_key;
-  std::string body_hash;
-  if (!key.empty()) {
-    // A referenced answer can grow or expire before a repeat.
-    body_hash = pending.answers.is_loaded() ? pending.unresolved_hash
-                                            : HashRequest(parsed);
-  }
+  const std::string& body_hash = pending.body_hash;
   const uint64_t seed =
       SelectSeed(parsed, call.tenant.id, key, body_hash, context_);
   const int64_t created_time = GetUnixTime();

@@ -16,6 +16,16 @@ namespace {
 
 namespace json = boost::json;
 
+// The event loop repeats `value`, with any ignored members, in each response.
+absl::Status CheckEchoedSize(std::string_view name, const json::value& value) {
+  constexpr size_t kMaxSize = kMaxSchemaTextSize + (64 << 10);
+  const size_t size = json::serialize(value).size();
+  if (size <= kMaxSize) return absl::OkStatus();
+  return MakeParameterError(
+      name, fmt::format("{} must have at most {} bytes as JSON; got {}", name,
+                        kMaxSize, size));
+}
+
 class ConstraintReader {
  public:
   explicit ConstraintReader(const ResponseOptions& options)
@@ -43,8 +53,10 @@ class ConstraintReader {
                             R"("text", "json_object" or "json_schema")",
                             json::string(type));
     }
-    if (type != "text" && options_.is_responses_api)
+    if (type != "text" && options_.is_responses_api) {
+      RETURN_IF_ERROR(CheckEchoedSize("text.format", *value));
       echo_["text"].emplace_object()["format"] = *value;
+    }
     return format.RejectUnsupportedFields();
   }
 
@@ -73,6 +85,8 @@ class ConstraintReader {
       RETURN_IF_ERROR(ReadTool(tool));
     ASSIGN_OR_RETURN(result_.specification.allows_parallel_calls,
                      fields.ReadBool("parallel_tool_calls", true));
+    if (choice != nullptr && options_.is_responses_api)
+      RETURN_IF_ERROR(CheckEchoedSize("tool_choice", *choice));
     echo_["tools"] = std::move(echoed_tools_);
     echo_["tool_choice"] = choice == nullptr ? "auto" : *choice;
     echo_["parallel_tool_calls"] = result_.specification.allows_parallel_calls;

@@ -1,11 +1,22 @@
 #include "gateway/api/json_text.h"
 
+#include <algorithm>
+
 #include "boost/json/serializer.hpp"
 #include "fmt/format.h"
 
 namespace moeserve {
 
 void AppendJsonString(std::string_view text, std::string& output) {
+  // For a token, constructing the serializer takes longer than the text.
+  if (std::ranges::none_of(text, [](unsigned char byte) {
+        return byte < ' ' || byte == '"' || byte == '\\';
+      })) {
+    output += '"';
+    output += text;
+    output += '"';
+    return;
+  }
   boost::json::serializer serializer;
   serializer.reset(text);
   char buffer[256];

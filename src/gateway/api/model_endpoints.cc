@@ -74,6 +74,15 @@ absl::StatusOr<std::string> HandleDetokenize(std::string_view body,
   ASSIGN_OR_RETURN(const auto tokens,
                    ReadTokenIds(*value, "tokens", tokenizer));
   RETURN_IF_ERROR(fields.RejectUnsupportedFields());
+  size_t text_size = 0;
+  for (const TokenId token : tokens)
+    text_size += tokenizer.GetBytes(token).size();
+  if (text_size > kMaxDetokenizeTextSize) {
+    return MakeParameterError(
+        "tokens",
+        fmt::format("tokens must have at most {} bytes of text; got {}",
+                    kMaxDetokenizeTextSize, text_size));
+  }
   return json::serialize(json::object{{"prompt", tokenizer.Decode(tokens)}});
 }
 

@@ -16,6 +16,7 @@ namespace moeserve {
 
 // Bytes; about 20 times the text that fills the context.
 inline constexpr size_t kMaxTokenizeTextSize = 256 << 10;
+inline constexpr size_t kMaxDetokenizeTextSize = 4 << 20;
 
 // POST /tokenize.
 absl::StatusOr<std::string> HandleTokenize(std::string_view body,

@@ -245,9 +245,21 @@ class PromptReader {
       std::span<const std::string> tool_descriptions,
       const AnswerFinder& find_answer) const {
     const char* name = is_responses_api ? "input" : "messages";
-    ASSIGN_OR_RETURN(auto messages, is_responses_api
-                                        ? ReadInputMessages(fields, find_answer)
-                                        : ReadMessages(fields));
+    // Each reference copies its answer, and a body can have 40,000 of them.
+    size_t answer_size = 0;
+    const auto find_answer_within_context = [&](std::string_view id,
+                                                std::optional<int> call_index) {
+      std::optional<ChatMessage> answer;
+      if (find_answer && CheckTextSize(name, answer_size).ok())
+        answer = find_answer(id, call_index);
+      if (answer) answer_size += GetContentSize({&*answer, 1});
+      return answer;
+    };
+    auto result = is_responses_api
+                      ? ReadInputMessages(fields, find_answer_within_context)
+                      : ReadMessages(fields);
+    RETURN_IF_ERROR(CheckTextSize(name, answer_size));
+    ASSIGN_OR_RETURN(auto messages, std::move(result));
     RETURN_IF_ERROR(RenderTools(tokenizer_, tool_descriptions, messages));
     RETURN_IF_ERROR(CheckTextSize(name, GetContentSize(messages)));
     std::vector<Prompt> prompts = {ApplyChatTemplate(tokenizer_, messages)};
@@ -399,6 +411,17 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
         fmt::format("at most {} for {} prompts",
                     kMaxChoiceCount / prompts.size(), prompts.size()),
         common.choice_count);
+  }
+
+  const size_t bias_count = common.sampling.adjustments.biases.size();
+  const size_t choice_count = common.choice_count * prompts.size();
+  if (bias_count * choice_count > kMaxTotalBiasCount) {
+    return MakeParameterError(
+        "logit_bias",
+        fmt::format("logit_bias must have at most {} entries for {} choices; "
+                    "got {}",
+                    kMaxTotalBiasCount / choice_count, choice_count,
+                    bias_count));
   }
 
   if (!specification.empty()) {

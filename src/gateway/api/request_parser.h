@@ -17,6 +17,8 @@ inline constexpr int kMaxPromptCount = 32;
 inline constexpr int kMaxStopStringCount = 16;
 inline constexpr int kMaxStopStringSize = 256;  // Bytes.
 inline constexpr int kMaxStopTokenCount = 64;
+// Over all choices and prompts, each of which is sent with its own copy.
+inline constexpr size_t kMaxTotalBiasCount = 1 << 18;
 inline constexpr int kMaxTopLogprobCount = 20;
 
 enum class RequestKind {

@@ -2,6 +2,7 @@
 
 #include "base/status_testing.h"
 #include "boost/json.hpp"
+#include "fmt/format.h"
 #include "gateway/api/api_testing.h"
 #include "gateway/api/error.h"
 #include "gtest/gtest.h"
@@ -36,6 +37,44 @@ TEST(RequestParserTest, AppliesCompletionDefaults) {
   EXPECT_EQ(request.sampling.top_logprob_count, std::nullopt);
   EXPECT_EQ(parsed.options, ResponseOptions());
   EXPECT_FALSE(parsed.has_seed);
+}
+
+TEST(RequestParserTest, CopiesReferencedAnswersOnlyUpToTheContext) {
+  const ModelConfig config = MakeApiTestConfig();
+  const std::string answer(config.context_length, 'a');
+  const std::vector<std::string> items(1000, R"({"id":"msg_resp-1"})");
+  int copy_count = 0;
+
+  const auto parsed = ParseGenerationRequest(
+      fmt::format(R"({{"input":[{}]}})", fmt::join(items, ",")),
+      RequestKind::kResponses, config, GetTestTokenizer(),
+      [&](std::string_view /*id*/, std::optional<int> /*call_index*/) {
+        ++copy_count;
+        return ChatMessage{kAssistantToken, answer};
+      });
+
+  EXPECT_EQ(ToApiError(parsed.status()).code, "context_length_exceeded");
+  EXPECT_EQ(copy_count, GetTestTokenizer().max_token_size() + 1);
+}
+
+TEST(RequestParserTest, LimitsTheFieldsThatAResponseRepeats) {
+  const std::string text(400'000, 'a');
+
+  EXPECT_EQ(
+      GetError(fmt::format(
+                   R"({{"input":"","text":{{"format":{{"type":"json_schema",)"
+                   R"("schema":{{}},"description":"{}"}}}}}})",
+                   text))
+          .param,
+      "text.format");
+  EXPECT_EQ(
+      GetError(
+          fmt::format(
+              R"({{"input":"","tools":[{{"type":"function","name":"f"}}],)"
+              R"("tool_choice":{{"type":"function","name":"f","user":"{}"}}}})",
+              text))
+          .param,
+      "tool_choice");
 }
 
 TEST(RequestParserTest, ReadsEveryParameter) {

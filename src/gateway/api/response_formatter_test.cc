@@ -11,6 +11,7 @@
 #include "boost/json.hpp"
 #include "gateway/api/body_formatter.h"
 #include "gateway/api/constraint_fields.h"
+#include "gateway/api/json_text.h"
 #include "gmock/gmock.h"
 #include "gtest/gtest.h"
 #include "model/text/tokenizer_testing.h"
@@ -218,6 +219,15 @@ TEST_F(ResponseFormatterTest, BodyAndOffsetsDoNotDependOnThePieceSize) {
       ASSERT_EQ(FormatBody(size), expected_body) << size;
       ASSERT_EQ(token_offsets_, expected_offsets) << size;
     }
+  }
+}
+
+TEST(JsonTextTest, EscapesAsTheLibraryDoes) {
+  for (int byte = 0; byte < 128; ++byte) {
+    const std::string text = "é" + std::string(1, byte);
+    std::string output;
+    AppendJsonString(text, output);
+    EXPECT_EQ(output, json::serialize(json::string(text)));
   }
 }
 
