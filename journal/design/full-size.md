@@ -259,6 +259,7 @@ On twenty workers of cluster 10, at 125 requests/s. The new build was 27926ff0, 
 Steal time in the overloads was 6, 8 and 12%. The new build had 160 and 560 gaps over 500 ms, in a few bursts with the cause `network`, and 0.8.0 had 3.
 Those may have been the VMs' own episodes, or `SCHED_IDLE`. [Cluster 11](../../docs/scale.md#twenty-workers) repeated the comparison without that policy, and the new build again had more in each pair. So it is probably a regression.
 The suspects are the rules that keep a stream from moving, and decode tasks that run nested in a prefill task, which is not repeated meanwhile. The first pass after an abrupt starvation took 520 ms, against 470 to 500 with 0.8.0, so a small slowdown would suffice.
+Simulation later [traced such gaps to the budget for moves](../bugs/serving/move-budget-causes-long-gaps.md).
 
 The mixed cluster did not answer question 12. Its network carried only half of the 60 requests/s, and starving each of twelve workers in turn caused one burst of long gaps, on a worker of 0.8.0.
 The new gateway had 9 of those gaps and the old one 5. It also moved 112 streams against 17, without more good requests: 3,702 against 3,808.

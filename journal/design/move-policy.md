@@ -12,7 +12,7 @@ and at full size the replays added up to 31% to the prefill. The only measure of
 
 - **A current measure.** Orchestrators report the time of their last six layers. The gateway's own gaps would have needed no new field, but they also show its own pauses and slowed tenants, and say nothing where it has no stream.
 - **Starvation** is relative to the median, so a cluster that is late as a whole has none.
-- **The budget** refills with time, in proportion to the streams. At 1,000 streams and 47 requests/s, that is 2.7 replays for 100 requests, or about 4.5% more prefill, after a burst of 150. This is computed; the simulated runs whose trace I read never exhausted it.
+- **The budget,** [since removed](../bugs/serving/move-budget-causes-long-gaps.md), refilled with time, in proportion to the streams. At 1,000 streams and 47 requests/s, that is 2.7 replays for 100 requests, or about 4.5% more prefill, after a burst of 150. This is computed; the simulated runs whose trace I read never exhausted it.
 - **The penalty** scales a share of streams. The [earlier attempt](long-gaps.md#a-memory-of-slow-machines-not-kept) lost goodput in overloads, so this one fades once half of the orchestrators lack spare capacity. It uses passes and not
   steal time, which an idle VM shows more of, so avoiding a VM would confirm itself.
 - **Urgent migrations use any group,** as failovers do. One worker's 200 streams are 7,500 replayed tokens for each other worker of its group, but 1,500 for each of 150.

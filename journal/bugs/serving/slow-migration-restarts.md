@@ -5,6 +5,6 @@
 **Cause.** A migration had a fixed timeout, and two late gaps started the next.
 
 **Fix.** The timeout is gone. The orchestrator bounds the wait for an admission, and its silence or failure ends a prefill. After that, a migration must gain one token in every 16 of the first session.
-The [budget](../../design/move-policy.md) bounds repeats. The same case now prefills 3,719 tokens and moves once, and its median gap is 63 ms instead of 600.
+The same case now prefills 3,719 tokens and moves once, and its median gap is 63 ms instead of 600.
 
 **Test.** `MigrationTest.EndsOnlyIfItDecodesWithoutGaining`.

@@ -131,6 +131,30 @@ TEST_P(RoutingSeedTest, StreamsLeaveAWorseningOrchestratorBeforeALongGap) {
   }
 }
 
+// Each episode moves an eighth of the streams, or more.
+TEST_P(RoutingSeedTest, StreamsLeaveEachOfSeveralWorseningOrchestrators) {
+  scenario_.window = {3, 40};
+  scenario_.traffic.workload.output_mean = 200;
+  scenario_.traffic.rate = 16;
+  scenario_.cluster.network.median_delay = std::chrono::microseconds(500);
+  for (int worker_index = 0; worker_index < 4; ++worker_index) {
+    const double episode_start_s = kFaultTimeSeconds + 7 * worker_index;
+    for (int step = 0;
+         const double added_round_trip_s : {0.003, 0.005, 0.004, 0.012}) {
+      scenario_.slowdowns.push_back({.worker_index = worker_index,
+                                     .added_round_trip_s = added_round_trip_s,
+                                     .start_s = episode_start_s + step,
+                                     .duration_s = 6.0 - step});
+      ++step;
+    }
+  }
+
+  const SimulationResult result = RunScenario(scenario_);
+
+  EXPECT_GE(result.run.totals.resume_count, 40);
+  EXPECT_EQ(result.run.totals.SumTenants().gap.CountAbove(0.5), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RoutingSeedTest, testing::Values(1, 2, 3));
 
 TEST_F(RoutingFaultTest, DistantOrchestratorGetsStreamsAfterItRecovers) {

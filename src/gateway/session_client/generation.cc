@@ -286,15 +286,13 @@ void Generation::StartMigration(StreamPace::Risk risk) {
       !(is_urgent && migration_->is_fetching()))
     return;
   const bool should_fetch = !is_urgent && link_->CanSendPages(Clock::now());
-  MovePlan plan{
+  const MovePlan plan{
       .remaining_token_count = task_.request->max_tokens -
                                static_cast<int>(task_.known_tokens.size()),
       .replay_token_count = should_fetch ? 0 : GetReplayTokenCount()};
   OrchestratorLink* link =
       is_urgent ? FindForkLink({&link_->address(), 1}) : nullptr;
   const bool is_fork = link != nullptr && link->pace().gap_fraction() < 1;
-  if (is_fork) plan.replay_token_count = 0;
-  if (!pool_.move_budget().CanAfford(plan)) return;
   RoutingRequest request = MakeRoutingRequest();
   request.is_recovery = false;
   request.is_urgent_move = is_urgent;
@@ -313,8 +311,7 @@ void Generation::StartMigration(StreamPace::Risk risk) {
                                   kUnpacedMigrationTokenCount);
   migration_.emplace(
       *link, std::move(command), request,
-      is_urgent ? SessionMoveCause::kVerySlow : SessionMoveCause::kSlow, plan,
-      pool_.move_budget(),
+      is_urgent ? SessionMoveCause::kVerySlow : SessionMoveCause::kSlow,
       std::bind_front(&Generation::HandleMigrationToken, this));
 }
 

@@ -718,8 +718,8 @@ TEST_F(MigrationTest, EndsOnlyIfItDecodesWithoutGaining) {
   wire::StartSession command;
   command.mutable_request()->set_max_tokens(1000);
   int token_count = 0;
-  Migration migration(link, command, {}, SessionMoveCause::kSlow, {},
-                      fleet_.pool().move_budget(), [&](const auto& /*token*/) {
+  Migration migration(link, command, {}, SessionMoveCause::kSlow,
+                      [&](const auto& /*token*/) {
                         ++token_count;
                         return absl::OkStatus();
                       });

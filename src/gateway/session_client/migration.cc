@@ -14,18 +14,14 @@ constexpr int kMaxTakeoverLag = 20;
 
 Migration::Migration(OrchestratorLink& link, wire::StartSession command,
                      const RoutingRequest& request, SessionMoveCause cause,
-                     const MovePlan& plan, MoveBudget& budget,
+
                      TokenHandler on_token)
     : link_(&link),
       cause_(cause),
-      plan_(plan),
-      budget_(&budget),
       has_prefix_source_(!command.prefix_source().empty()),
       start_token_count_(command.known_tokens_size()),
       session_id_(link.StartSession(std::move(command), request, *this)),
-      on_token_(std::move(on_token)) {
-  budget.Charge(plan);
-}
+      on_token_(std::move(on_token)) {}
 
 Migration::Migration(OrchestratorLink& link, uint64_t session_id,
                      TokenHandler on_token)
@@ -69,11 +65,6 @@ bool Migration::CanTakeOver(int token_count, TimePoint now) const {
 absl::Status Migration::HandleToken(const wire::GeneratedToken& token) {
   position_ = token.position();
   return TokenHandler(on_token_)(token);
-}
-
-void Migration::HandleRefusal(const std::string& /*reason*/) {
-  if (!is_admitted_) budget_->Refund(plan_);
-  HandleLoss();
 }
 
 void Migration::HandleStall() {

@@ -7,7 +7,6 @@
 #include <optional>
 #include <utility>
 
-#include "gateway/session_client/move_policy.h"
 #include "gateway/session_client/orchestrator_link.h"
 #include "gateway/session_client/stream_events.h"
 
@@ -22,10 +21,9 @@ class Migration : private SessionObserver {
   // It may destroy the migration.
   using TokenHandler = std::function<absl::Status(const wire::GeneratedToken&)>;
 
-  // Charges `budget`, which must outlive it, unless the session is refused.
   Migration(OrchestratorLink& link, wire::StartSession command,
             const RoutingRequest& request, SessionMoveCause cause,
-            const MovePlan& plan, MoveBudget& budget, TokenHandler on_token);
+            TokenHandler on_token);
   // Takes over a stalled session.
   Migration(OrchestratorLink& link, uint64_t session_id, TokenHandler on_token);
   Migration(const Migration&) = delete;
@@ -62,15 +60,13 @@ class Migration : private SessionObserver {
     is_admitted_ = true;
   }
   absl::Status HandleToken(const wire::GeneratedToken& token) override;
-  void HandleRefusal(const std::string& reason) override;
+  void HandleRefusal(const std::string& /*reason*/) override { HandleLoss(); }
   void HandleFailure(const std::string& /*reason*/) override { HandleLoss(); }
   void HandleLoss() override { link_ = nullptr; }
   void HandleStall() override;
 
   OrchestratorLink* link_;  // Null without a session.
   const SessionMoveCause cause_ = SessionMoveCause::kResumption;
-  const MovePlan plan_{};
-  MoveBudget* const budget_ = nullptr;  // Null for a stalled session.
   const bool has_prefix_source_ = false;
   const int start_token_count_ = 0;  // The known tokens in its command.
   bool is_admitted_ = false;

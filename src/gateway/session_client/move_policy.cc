@@ -11,14 +11,6 @@ constexpr double kMinMoveGain = 0.15;
 // Behind a longer queue, its replay would displace a new request.
 constexpr double kMaxMoveDelaySeconds = 0.3;
 
-// A full budget replays this fraction of the streams, or the share of one
-// orchestrator if that is larger, times the margin.
-constexpr double kMinMovedStreamFraction = 0.1;
-constexpr double kMoveBudgetMargin = 1.5;
-constexpr Duration kMoveBudgetRefillTime = std::chrono::minutes(2);
-// The CPU time of sending and receiving KV pages, over that of computing them.
-constexpr double kFetchOverReplayCost = 0.2;
-
 constexpr int kMaxFailoversAtOnePosition = 2;
 
 // In the others, the orchestrator is running and has given up the session.
@@ -40,7 +32,8 @@ bool IsMoveWorthwhile(const MovePlan& plan, MoveEndpoint source,
   const double gain = std::max<double>(source.pace.gap_fraction(),
                                        source.load.min_gap_fraction()) -
                       target_fraction;
-  if (target_fraction >= 1 || gain < kMinMoveGain ||
+  if ((target_fraction >= 1 && !source.pace.is_starved()) ||
+      gain < kMinMoveGain ||
       target.load.min_gap_fraction() + kMinMoveGain >=
           std::min(1.0, source_min_fraction) ||
       target.load.prefill_delay_seconds() >= kMaxMoveDelaySeconds) {
@@ -51,25 +44,6 @@ bool IsMoveWorthwhile(const MovePlan& plan, MoveEndpoint source,
       target.load.prefill_delay_seconds() + target_fraction * limit_seconds +
       1.0 * plan.replay_token_count * target.load.prefill_seconds_per_token();
   return plan.remaining_token_count * gain * limit_seconds >= move_seconds;
-}
-
-void MoveBudget::Refill(int stream_count, size_t orchestrator_count,
-                        Duration interval) {
-  const double fraction = std::max(
-      kMinMovedStreamFraction, 1.0 / std::max<size_t>(1, orchestrator_count));
-  capacity_ =
-      std::max(kMinCapacity, kMoveBudgetMargin * fraction * stream_count);
-  debt_ = std::clamp(debt_ - capacity_ * ToSeconds(interval) /
-                                 ToSeconds(kMoveBudgetRefillTime),
-                     0.0, capacity_);
-}
-
-void MoveBudget::Refund(const MovePlan& plan) {
-  debt_ = std::max(0.0, debt_ - GetCost(plan));
-}
-
-double MoveBudget::GetCost(const MovePlan& plan) {
-  return plan.replay_token_count > 0 ? 1 : kFetchOverReplayCost;
 }
 
 // A failed session has waited for the expert deadline. Only its orchestrator

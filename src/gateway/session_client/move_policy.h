@@ -3,7 +3,6 @@
 
 #include <cstddef>
 
-#include "base/clock.h"
 #include "gateway/session_client/orchestrator_pace.h"
 #include "gateway/session_client/stream_events.h"
 #include "protocol/session/session.pb.h"
@@ -24,34 +23,10 @@ struct MoveEndpoint {
   const OrchestratorPace& pace;
 };
 
-// Returns whether `target` meets the gap limit, and would save the stream more
-// time than the move takes.
+// Returns whether `target` would save the stream more time than the move takes.
+// It must meet the gap limit, unless `source` is starved.
 bool IsMoveWorthwhile(const MovePlan& plan, MoveEndpoint source,
                       MoveEndpoint target);
-
-// Bounds the work of a gateway's moves of running sessions. A full budget
-// empties one orchestrator, and refills in two minutes. Failovers are exempt.
-class MoveBudget {
- public:
-  // Call it every `interval`.
-  void Refill(int stream_count, size_t orchestrator_count, Duration interval);
-
-  bool CanAfford(const MovePlan& plan) const {
-    return debt_ + GetCost(plan) <= capacity_;
-  }
-  void Charge(const MovePlan& plan) { debt_ += GetCost(plan); }
-  // For a move that the target has refused.
-  void Refund(const MovePlan& plan);
-
- private:
-  static constexpr double kMinCapacity = 16;
-
-  static double GetCost(const MovePlan& plan);
-
-  // In replays.
-  double capacity_ = kMinCapacity;
-  double debt_ = 0;
-};
 
 // Bounds one stream's failovers without a token between them, since the request
 // itself may be what crashes or blocks its orchestrators.

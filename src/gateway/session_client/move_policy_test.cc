@@ -44,8 +44,12 @@ TEST(MovePolicyTest, StreamLeavesSlowOrStarvedOrchestrator) {
 
 TEST(MovePolicyTest, StreamStaysIfTheTargetIsLateWithItsOwnStreams) {
   EXPECT_FALSE(ShouldMove({1.1F, 1.2F}, {0.6F, 1.2F}));
-  EXPECT_FALSE(ShouldMove({1.1F, 3}, {0.6F, 1.05F}));
+  EXPECT_FALSE(ShouldMove({1.1F, 1.24F}, {0.6F, 1.05F}));
   EXPECT_FALSE(ShouldMove({0.95F, 1.05F}, {0.6F, 0.95F}));
+}
+
+TEST(MovePolicyTest, StreamLeavesStarvedOrchestratorForOneThatIsSlightlyLate) {
+  EXPECT_TRUE(ShouldMove({1.1F, 3}, {0.6F, 1.05F}));
 }
 
 TEST(MovePolicyTest, RemainingTokensMustGainMoreTimeThanTheMoveTakes) {
@@ -90,26 +94,6 @@ TEST(OrchestratorPaceTest, PenaltyOutlastsStarvationByMinutes) {
 
   orchestrator.ReportPasses(0.8F, std::chrono::minutes(5));
   EXPECT_LT(orchestrator.pace.GetStarvationPenalty(), 0.02);
-}
-
-int SpendBudget(MoveBudget& budget, const MovePlan& plan) {
-  int move_count = 0;
-  for (; budget.CanAfford(plan); ++move_count) budget.Charge(plan);
-  return move_count;
-}
-
-TEST(MoveBudgetTest, EmptiesOneOrchestratorAndRefillsSlowly) {
-  const MovePlan replay{.replay_token_count = 1000};
-  MoveBudget budget;
-  budget.Refill(/*stream_count=*/1000, /*orchestrator_count=*/2, {});
-  EXPECT_EQ(SpendBudget(budget, replay), 750);
-
-  budget.Refill(1000, /*orchestrator_count=*/150, {});
-  budget.Refill(1000, 150, std::chrono::seconds(10));
-  EXPECT_EQ(SpendBudget(budget, replay), 12);
-
-  budget.Refund(replay);
-  EXPECT_EQ(SpendBudget(budget, /*plan=*/{}), 7);
 }
 
 TEST(FailoverLimitTest, CountsOnlyWhatARequestCanCauseAtOnePosition) {

@@ -19,8 +19,9 @@ constexpr int kMaxCommandsPerFrame = 128;
 constexpr size_t kMaxStartBytesPerFrame = size_t{4} << 20;
 constexpr Duration kFailedLinkPenalty = std::chrono::seconds(3);
 constexpr Duration kIdleDelay = std::chrono::seconds(1);
-// A stream that waits for a cohort has a gap of up to two passes.
-constexpr Duration kMinUrgentPassTime = kMaxTokenGap * 2 / 5;
+// Most slowdowns to a shorter pass end before the replays would, so there each
+// stream waits for its own late gaps.
+constexpr Duration kMinUrgentPassTime = kMaxTokenGap * 3 / 5;
 
 }  // namespace
 

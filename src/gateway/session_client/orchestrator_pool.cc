@@ -348,8 +348,6 @@ void OrchestratorPool::UpdatePaces() {
                                              load.min_gap_fraction()));
   }
   max_gap_fraction_ = ComputeMaxGapFraction(std::move(min_gap_fractions));
-  move_budget_.Refill(tenant_streams_.total_count(), gap_fractions.size(),
-                      kMaintenanceInterval);
   if (gap_fractions.empty()) return;
   const auto median = gap_fractions.begin() + (gap_fractions.size() - 1) / 2;
   std::ranges::nth_element(gap_fractions, median);

@@ -106,7 +106,6 @@ class OrchestratorPool {
   boost::asio::io_context& event_loop() const { return event_loop_; }
   // Measures pauses of the event loop.
   const SilenceMeter& pause_meter() const { return pause_meter_; }
-  MoveBudget& move_budget() { return move_budget_; }
   SignatureTable& signatures() { return signatures_; }
   // Counts the new requests that are admitted, or refused in every attempt.
   OverloadDetector& overload_detector() { return overload_detector_; }
@@ -161,7 +160,6 @@ class OrchestratorPool {
   // Set during an outage of all expert hosts.
   std::optional<TimePoint> expert_outage_deadline_;
   TimePoint expert_outage_end_time_ = TimePoint::min();
-  MoveBudget move_budget_;
   SignatureTable signatures_;
   TenantStreams tenant_streams_;
   SilenceMeter pause_meter_;  // By `timer_`.

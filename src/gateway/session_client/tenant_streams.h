@@ -36,8 +36,6 @@ class TenantStreams {
     return count == counts_.end() ? 0 : 1.0 * count->second / total_count_;
   }
 
-  int total_count() const { return total_count_; }
-
  private:
   absl::flat_hash_map<int64_t, int> counts_;
   int total_count_ = 0;
