@@ -122,9 +122,10 @@ BEGIN
   -- Only the deletion of a payload deletes a shared one, so each must have a payload.
   PERFORM pg_temp.replace_rows('shared_payloads', 'shared_id',
     'SELECT shared_id FROM previous.shared_payloads INTERSECT SELECT shared_id FROM payloads');
+  -- Streams come first, because the triggers of their deletion add rows to the others.
   PERFORM pg_temp.replace_rows(table_name, key_columns,
                                'SELECT id FROM united_records WHERE is_ledger')
-    FROM union_rules WHERE rule = 'request';
+    FROM union_rules WHERE rule = 'request' ORDER BY table_name <> 'streams';
   UPDATE streams SET tokens = longer.tokens, recent_tokens = '' FROM longer_outputs AS longer
     WHERE longer.id = streams.id
       AND length(longer.tokens) > length(streams.tokens || recent_tokens);

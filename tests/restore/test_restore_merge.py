@@ -239,6 +239,30 @@ def test_usage_that_a_final_period_lacks_becomes_an_adjustment(start_cluster, tm
             [total | {"adjustment_expert_calls": total["expert_calls"]}]
 
 
+def test_a_restore_adds_no_owner_of_an_ended_request(start_cluster, dump_file):
+    cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS,
+                            expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.001"])
+    ledger, client = get_ledger(cluster), cluster.make_client()
+    cancelled, lost = [cluster.make_client(gateway=index).open_stream(LONG_BODY).read_tokens(1)
+                       for index in range(2)]
+    path = f"/v1/requests/{cancelled.request_id}"
+    owner_query = ("SELECT id FROM unsettled_accepts "
+                   "UNION ALL SELECT request_id FROM superseded_owners ORDER BY 1")
+    with freeze_processes(cluster.get_pids("gateway")[1:]):
+        wait_for_record(client, lost.request_id, "failed")
+        ledger.run_command("backup", dump_file)
+        client.post_json(f"{path}/cancel")
+        cancelled.close()
+        wait_until(lambda: client.get_json(path)["usage_is_final"], "final usage")
+        owners = ledger.run_sql(owner_query)
+
+        ledger.run_command("restore", dump_file)
+
+        # Maintenance fails on such a row when it deletes the stream.
+        assert ledger.run_sql(owner_query) == owners
+    lost.close()
+
+
 def test_a_final_request_that_runs_in_the_dump_is_billed_once(start_cluster, dump_file):
     cluster = start_cluster()
     ledger, client = get_ledger(cluster), cluster.make_client()
