@@ -121,3 +121,20 @@ def test_constraint_keeps_a_valid_answer(start_cluster, mode):
     print(f"{mode}: {len(valid_pairs)} of {len(pairs)} answers are valid without the constraint")
     assert len(valid_pairs) > len(pairs) / 2
     assert [pair for pair in valid_pairs if pair[0] != pair[1]] == []
+
+
+@pytest.mark.skipif(not MODEL_DIRECTORY, reason="needs MOESERVE_GRANITE_DIRECTORY")
+def test_numbers_are_right_without_the_schema_in_the_prompt(start_cluster):
+    client = start_cluster(model_dir=MODEL_DIRECTORY, orchestrator_flag=NO_ADMISSION_LIMITS,
+                           no_pinning=True).make_client()
+
+    for text, expected in [("Oslo has 7 degrees today.", {"city": "Oslo", "temperature": 7}),
+                           ("call Tom at 555-1234.", {"name": "Tom", "phone": 5551234})]:
+        schema = {"type": "object", "required": list(expected), "properties": {
+            name: STRING if isinstance(value, str) else INTEGER
+            for name, value in expected.items()}}
+        response = client.post_json("/v1/chat/completions", {
+            "messages": [{"role": "user", "content": f"Extract: {text}"}], "temperature": 0,
+            "max_tokens": 60, **make_format_fields(schema)})
+
+        assert json.loads(response["choices"][0]["message"]["content"]) == expected

@@ -7,6 +7,8 @@
 #include <set>
 #include <utility>
 
+#include "absl/strings/ascii.h"
+
 namespace moeserve {
 namespace {
 
@@ -180,6 +182,8 @@ void GrammarMatcher::RemoveFillerTokens(std::string_view masked_bytes,
     is_in_number = true;
     allows_fraction |= !HasOnlyIntegers(GetNode(branch.node).range());
   }
+  // The comma may separate thousands, or start a further member.
+  if (is_in_number && masked_bytes == ",") return;
   const auto remove_tokens = [&](auto predicate) {
     TokenMask rest = mask;
     RemoveTokensIf(
@@ -191,13 +195,29 @@ void GrammarMatcher::RemoveFillerTokens(std::string_view masked_bytes,
         rest);
     if (!std::ranges::all_of(rest, std::logical_not())) mask = std::move(rest);
   };
+  // A vocabulary may join a space to each start of a value except a digit.
+  bool keeps_space = false;
+  if (!is_in_number && masked_bytes.starts_with(' ')) {
+    TokenMask digits = mask;
+    RemoveTokensIf(
+        mask,
+        [&](TokenId token) {
+          const std::string_view bytes = index_.GetBytes(token);
+          return bytes.empty() || !absl::ascii_isdigit(bytes[0]);
+        },
+        digits);
+    keeps_space = !std::ranges::all_of(digits, std::logical_not());
+  }
   remove_tokens([&](std::string_view bytes) {
-    return (!is_in_string &&
+    return (!is_in_string && !(keeps_space && bytes == " ") &&
             bytes.find_first_not_of(" \t\r\n") == std::string_view::npos) ||
            bytes.find('\\') != std::string_view::npos;
   });
   if (!is_in_number) return;
   for (const std::string_view first_bytes : {"eE", "0", ".123456789"}) {
+    // A separator that the model copies, as in 555-1234, does not end a number.
+    if (first_bytes[0] == '0' && (masked_bytes == "-" || masked_bytes == "_"))
+      return;
     // An integer may continue 8.1 billion as 81, but not 19.0 as 190.
     if (first_bytes[0] == '.' && !allows_fraction &&
         masked_bytes.starts_with('.'))

@@ -216,8 +216,29 @@ TEST(GrammarMatcherTest, SecondDrawDoesNotPostponeTheDecision) {
   EXPECT_EQ(list_bytes(R"({"a":1.0)", '5'), ",");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":")", 'x'), " 1");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":3)", '}'), "123456789");
-  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", ','), "}");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", 'x'), "}");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", ','),
+            "\t\n\r 0123456789Ee}");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '.'), "123456789}");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '-'), "0123456789}");
+}
+
+TEST(GrammarMatcherTest, SecondDrawKeepsTheSpaceBeforeADigit) {
+  std::vector<std::string> vocabulary = MakeTestVocabulary(0);
+  const TokenId spaced_token = vocabulary.size();
+  vocabulary.emplace_back(" x");
+  const TokenIndex index(vocabulary);
+  const auto allows_space = [&](const char* schema, TokenId masked_token) {
+    GrammarMatcher matcher(CompileTestSchema(schema).value(), index);
+    const std::vector<TokenId> output = {'['};
+    return IsTokenAllowed(
+        matcher.ComputeAllowedTokens(output).get_second_mask(masked_token),
+        ' ');
+  };
+
+  EXPECT_TRUE(allows_space(R"({"items": {"type": "integer"}})", spaced_token));
+  EXPECT_FALSE(allows_space(R"({"items": {"type": "integer"}})", 'x'));
+  EXPECT_FALSE(allows_space(R"({"items": {"type": "string"}})", spaced_token));
 }
 
 TEST(GrammarMatcherTest, SearchesALongUsedKeyWithoutRecursion) {

@@ -1,0 +1,15 @@
+# The second draw made numbers negative, null or short
+
+**Found by** the third clients tester, a model, before the release. 0.8.0 answered these requests correctly.
+
+**How it showed.** On Granite, with a schema that is not in the prompt, 22 degrees became `-2` and room 204 `null`: 6 of 30 unselected tasks. The phone number 555-1234 became 555, and 1,234,567 became 1.
+
+**Cause.** After a masked token, the [second draw](masked-model-drifts.md) removed all whitespace and all digits. Granite has no token for a space with a digit, so every positive number starts with the
+token for a space. And a separator that the model copies is no wish to end the number. The test on Granite compared only answers that are valid without the constraint, which never reach a second draw.
+
+**Fix.** One space stays if the masked token began with one and a number may start. Digits stay after `-` and `_`. After a comma nothing is removed, since it may separate thousands or start a member.
+Digits alone had turned 2010 into 20100000, so the line feed must compete with them. Of 14 tasks with a comma after or inside an integer, all are right, as with 0.8.0; before, 12 were.
+
+**Still open.** After a masked point, the digits stay and whitespace does not. That makes 8.1 billion right, and turns the integer 21.5 degrees into 215. Keeping whitespace there had turned $12.50 into 12 cents.
+
+**Tests.** `SecondDrawKeepsTheSpaceBeforeADigit`, `SecondDrawDoesNotPostponeTheDecision`, and `test_numbers_are_right_without_the_schema_in_the_prompt` with Granite.
