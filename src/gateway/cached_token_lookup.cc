@@ -183,12 +183,15 @@ bool CachedTokenLookup::MayGrow(const History& history,
            match.matched_token_count >=
                std::max(token_count_ + 1, kPrefixPageTokenCount);
   }
-  // Of several answers to one prompt, the client continues a complete one.
-  return std::ranges::none_of(histories, [&match](const History& other) {
+  // Of several answers to one prompt, the client continues one that has ended
+  // by itself. Any other may be the start of this one.
+  return std::ranges::none_of(histories, [&](const History& other) {
     return other.is_complete && other.match.recorded_token_count > 0 &&
            other.match.prompt_token_count >= match.prompt_token_count &&
            other.match.matched_token_count > match.matched_token_count &&
-           MatchesWholeOutput(other.match);
+           MatchesWholeOutput(other.match) &&
+           context_.tokenizer.IsEndOfSequence(
+               prompt_[other.match.matched_token_count - 1]);
   });
 }
 

@@ -98,6 +98,31 @@ def test_next_turn_of_an_open_stream_pays_for_none_of_it(start_cluster):
         stream.close()
 
 
+def test_next_turn_of_an_open_stream_pays_for_none_of_it_after_a_shorter_answer(start_cluster):
+    cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
+                            orchestrator_flag=NO_CACHE_FLAGS)
+    short_reply = generate_reply(cluster.make_client(), {"prompt": PROMPT, "max_tokens": 2})
+    stream = cluster.make_client().open_stream(BODY | {"prompt": PROMPT, "max_tokens": 3000})
+    history = PROMPT + stream.read_tokens(10).token_ids
+    assert history[len(PROMPT):][:2] == short_reply
+
+    response = send_turn(cluster.make_client(gateway=1), history + MESSAGE)
+
+    assert len(history) - 1 <= get_cached_count(response) <= len(history)
+    stream.close()
+
+
+def test_answer_is_paid_once_after_an_earlier_prompt_had_its_first_token(start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_CACHE_FLAGS)
+    client = cluster.make_client()
+    reply = cluster.run_reference([BODY | {"prompt": PROMPT}])[0]["token_ids"]
+    send_turn(client, PROMPT[:128] + MESSAGE).parse_json()
+    assert get_cached_count(send_turn(client, PROMPT + reply[:1])) == 128
+    assert generate_reply(client, {"prompt": PROMPT}) == reply
+
+    assert get_cached_count(send_turn(client, PROMPT + reply + MESSAGE)) == 239
+
+
 def test_next_turn_is_refused_until_a_paused_gateway_commits_its_bill(start_cluster):
     cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
                             orchestrator_flag=NO_ADMISSION_LIMITS)

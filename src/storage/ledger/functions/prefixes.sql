@@ -123,6 +123,7 @@ RETURNS SETOF prefix_match LANGUAGE plpgsql STABLE AS $$
 DECLARE
   row_budget integer := 256;  -- Each 4 KiB that is returned counts as a row.
   miss_budget integer := 8;  -- Of stems that have no row with a matching suffix.
+  hit_count CONSTANT integer := known_count;
   is_last_group boolean := false;
   other record;
   result prefix_match;
@@ -176,10 +177,11 @@ BEGIN
       CONTINUE WHEN other.recorded_count = 0;
       known_count := greatest(known_count, least(
         result.matched_tokens, result.prompt_tokens + other.recorded_count - 1));
-      -- It has paid for a part of its prompt, so no shorter one continues past that.
-      -- A scored prompt has no cached token, whatever was paid for.
+      -- It has paid for a part of its prompt, so no earlier shorter one continues past
+      -- that, and a cache that still has this prompt has the later ones. A scored prompt
+      -- has no cached token, whatever was paid for.
       is_last_group := is_last_group OR (
-        result.matched_tokens >= result.prompt_tokens
+        result.matched_tokens >= result.prompt_tokens AND hit_count >= result.prompt_tokens - 1
         AND other.cached_tokens BETWEEN 1 AND result.prompt_tokens - 2);
     END LOOP;
     miss_budget := miss_budget - (NOT FOUND)::integer;
