@@ -20,13 +20,12 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import ledger_soak_cases
+
 POSTGRES_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 HISTORY_DAY_COUNT = 20
-MAX_ACCEPT_P99_MS = 150
-MAX_ACCEPT_MS = 500
 MAX_CAUGHT_UP_LAG_MB = 16
 MIN_FREE_BYTES = 2**30
-AMPLE_CAP = 10**15
 
 # As on a deployed ledger host, with its default sizes from 24 GiB of memory and 64 GiB of disk.
 SERVER_SETTINGS = """
@@ -178,11 +177,12 @@ class SoakLedger:
             # Applies the migrations, and adds the tenants.
             run_program(arguments.program, self.url, f"--resume-window={arguments.resume_window}")
             if arguments.caps:
-                self.run_sql(f"UPDATE tenants SET monthly_expert_calls = {AMPLE_CAP}")
+                self.run_sql(ledger_soak_cases.SET_AMPLE_CAPS)
             if arguments.largest_cap is not None:
                 self.run_sql(f"UPDATE tenants SET monthly_expert_calls = {arguments.largest_cap} "
                              "WHERE id = 1")
-            for statement in arguments.sql:
+            for statement in [*arguments.case.list_setup_statements(arguments.case_size),
+                              *arguments.sql]:
                 self.run_sql(statement)
             self.run_sql(f"SELECT create_partition(unnest(ARRAY{midnights}))")
             with concurrent.futures.ThreadPoolExecutor(4) as executor:
@@ -247,6 +247,20 @@ def expire_history(ledger: SoakLedger, interval_seconds: float,
             WHERE name IN ('retention', 'dispute_period')""")
 
 
+def measure_recovery(ledger: SoakLedger, arguments: argparse.Namespace,
+                     stop_event: threading.Event) -> dict[str, float]:
+    """Runs the case's trigger. The result lacks "recovery_s" if the load ends before maintenance
+    has caught up."""
+    if stop_event.wait(arguments.case.trigger_time):
+        return {}
+    ledger.run_sql(arguments.case.trigger.format(size=arguments.case_size))
+    start_time = time.monotonic()
+    while ledger.run_sql(arguments.case.recovery_query) != "t":
+        if stop_event.wait(1):
+            return {}
+    return {"recovery_s": round(time.monotonic() - start_time, 1)}
+
+
 def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any]:
     """Returns the results of the whole run, with the rates of its last interval."""
     interval_count = max(1, round(arguments.duration / arguments.interval))
@@ -264,6 +278,7 @@ def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any
         try:
             assert load.stdout
             load.stdout.readline()
+            recovery = executor.submit(measure_recovery, ledger, arguments, stop_event)
             counters = ledger.read_counters()
             for number in range(1, interval_count + 1):
                 sample = {"second": number * arguments.interval}
@@ -284,17 +299,21 @@ def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any
             load.terminate()
             ledger.run_sql("CHECKPOINT")  # The last backup may be waiting for a spread one.
     expiry.result()
-    return totals | rates | rejoin.result() | {"backup_count": backups.result()}
+    return totals | rates | rejoin.result() | recovery.result() | {"backup_count": backups.result()}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--program", default="build/ledger_soak_benchmark", help="the load")
-    parser.add_argument("--rate", type=int, default=5000, help="requests per second")
-    parser.add_argument("--streams", type=int, default=100_000, help="concurrent streams")
-    parser.add_argument("--gateways", type=int, default=36, help="ledger clients")
-    parser.add_argument("--duration", type=int, default=1800, help="of the load, in seconds")
+    parser.add_argument("--case", choices=ledger_soak_cases.CASES, default="peak",
+                        help="sets the limits, and the defaults of the next five flags")
+    parser.add_argument("--rate", type=int, help="requests per second")
+    parser.add_argument("--streams", type=int, help="concurrent streams")
+    parser.add_argument("--gateways", type=int, help="ledger clients")
+    parser.add_argument("--duration", type=int, help="of the load, in seconds")
+    parser.add_argument("--case-size", type=int,
+                        help="seconds of the snapshot, capped tenants, or rows of the backlog")
     parser.add_argument("--interval", type=int, default=60, help="of the reports, in seconds")
     parser.add_argument("--rows", type=int, default=3_000_000, help="archived at the start")
     parser.add_argument("--resume-window", type=int, default=60,
@@ -310,7 +329,11 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], help="a line of postgresql.conf")
     parser.add_argument("--remote-dir", help="for the standby and the backup repository, which "
                         "otherwise share the primary's disk")
+    case = ledger_soak_cases.CASES[parser.parse_args().case]
+    parser.set_defaults(rate=case.rate, streams=case.stream_count, gateways=case.gateway_count,
+                        duration=case.duration, case_size=case.size)
     arguments = parser.parse_args()
+    arguments.case = case
     with (tempfile.TemporaryDirectory(prefix="ledger-soak-") as directory,
           tempfile.TemporaryDirectory(dir=arguments.remote_dir) as remote_directory):
         ledger = SoakLedger(Path(directory), Path(remote_directory))
@@ -327,13 +350,16 @@ def main() -> None:
                                     WHERE created_time < {start_time}),
               'new_row_count', (SELECT count(*) FROM requests) + (
                 SELECT count(*) FROM archived_requests WHERE created_time >= {start_time}),
-              'billed_token_count', (SELECT sum(completion_sum)
-                                     FROM tenants, get_usage(id, 0, 1::bigint << 40)))"""))
+              'billed_request_count', sum(request_sum), 'billed_token_count', sum(completion_sum))
+              FROM tenants, get_usage(id, 0, 1::bigint << 40)"""))
     has_passed = (results["error_count"] == 0
                   and results["new_row_count"] == results["accepted_count"]
                   and results["billed_token_count"] == results["settled_token_count"]
-                  and results["accept_p99_ms"] < MAX_ACCEPT_P99_MS
-                  and results["accept_max_ms"] < MAX_ACCEPT_MS)
+                  and results["billed_request_count"] == (
+                      results["accepted_count"] + case.count_added_requests(arguments.case_size))
+                  and results["accept_p99_ms"] < case.max_accept_p99_ms
+                  and results["accept_max_ms"] < case.max_accept_ms
+                  and "recovery_s" in results)
     print(json.dumps(results | {"has_passed": has_passed}))
     sys.exit(0 if has_passed else 1)
 
