@@ -32,6 +32,7 @@ INSERT INTO union_rules VALUES
   ('leadership', 'backup', NULL),
   ('migrations', 'backup', NULL),
   ('payload_changes', 'backup', NULL),
+  ('payload_sum', 'backup', NULL),
   ('payload_totals', 'backup', NULL),
   ('pending_cap_checks', 'backup', NULL),
   ('prefix_expiry', 'backup', NULL),

@@ -151,7 +151,6 @@ def test_killed_gateway_leaves_no_reservation(start_cluster):
     assert CAP <= clients[1].get_json("/v1/usage")["expert_calls"] < CAP + FIRST_TOKEN_CALLS
 
 
-@mark_known_issue("the ledger cannot tell a late spool from a lost one, whose grants must expire")
 def test_spool_that_is_replayed_after_its_grant_expired_keeps_the_cap(start_cluster):
     cluster = start_cluster(
         orchestrator_flag=NO_ADMISSION_LIMITS,
@@ -175,14 +174,15 @@ def test_spool_that_is_replayed_after_its_grant_expired_keeps_the_cap(start_clus
     ledger.run_sql("SELECT end_without_owner(streams) FROM streams")  # As the lease's expiry does.
     wait_until(lambda: ledger.run_sql("SELECT count(*) FROM grants") == ["0"], "the grant's expiry")
     assert_ended_at_cap([client.open_stream(make_body(1)).read_to_end()])
-    assert read_settled_calls(client) < CAP + FIRST_TOKEN_CALLS
+    spent_calls = read_settled_calls(client)
+    assert spent_calls < CAP + FIRST_TOKEN_CALLS
 
     late_file.rename(spool_file)
 
     assert wait_for_record(client, stream.request_id, "completed")["usage"]["expert_calls"] == (
         count_expert_calls(2, 0, 20))
-    with check_known_issue():
-        assert read_settled_calls(client) < CAP + FIRST_TOKEN_CALLS
+    month_end = ledger.run_sql("SELECT get_month_bound(get_month_start(), 1)")[0]
+    assert read_monthly_calls(client, month_end) == (spent_calls, count_expert_calls(2, 0, 20))
 
 
 def test_resumes_of_the_previous_month_spend_exactly_the_new_cap(start_cluster):

@@ -61,6 +61,27 @@ def test_a_restore_keeps_the_usage_of_open_periods(ledger, restore, dump_file):
         assert run_query(ledger, "SELECT roll_up_usage(); TABLE usage_adjustments") == []
 
 
+@pytest.mark.parametrize("dump_name", ["before", "pending", "posted"])
+def test_a_restore_keeps_late_calls_in_the_next_month(ledger, restore, tmp_path, dump_name):
+    [(month_end,)] = run_query(ledger, "SELECT get_month_bound(get_month_start(), 1)")
+    run_query(ledger, format_accept("late", CREATED_TIME)
+              + "SELECT end_without_owner(streams) FROM streams; DELETE FROM streams")
+    finalize_periods(ledger, END_TIME)
+    bill_request(ledger, "other", END_TIME, 9)
+    ledger.run_command("tenant", "update", "acme", f"--monthly-expert-calls={count_calls(10)}")
+    ledger.run_command("backup", tmp_path / "before")
+    run_query(ledger, "SELECT replay_deliveries('{late}', '{1}', '{1}', '{5}', '{running}', '{a}')")
+    ledger.run_command("backup", tmp_path / "pending")
+    run_query(ledger, "SELECT roll_up_usage()")
+    ledger.run_command("backup", tmp_path / "posted")
+
+    for _ in range(2):
+        ledger = restore(ledger, tmp_path / dump_name)
+
+        check_bills(ledger, {"late": 5, "other": 9})
+        assert fetch_usage(ledger, month_end)[-1] == count_calls(10)
+
+
 def test_a_restore_keeps_the_bill_of_a_request_without_output(ledger, restore, dump_file):
     for name in ("earlier", "later"):
         run_query(ledger, format_accept(name, CREATED_TIME, calls_per_token=0)

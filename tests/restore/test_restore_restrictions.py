@@ -137,8 +137,8 @@ def test_every_table_has_a_union_rule(ledger, dump_file):
 
     assert backup_table_names == {
         "allowances", "availability", "compatible_migrations", "controller_reports", "leadership",
-        "migrations", "payload_changes", "payload_totals", "pending_cap_checks", "prefix_expiry",
-        "scan_horizons", "tenant_maintenance", "tenant_version"}
+        "migrations", "payload_changes", "payload_sum", "payload_totals", "pending_cap_checks",
+        "prefix_expiry", "scan_horizons", "tenant_maintenance", "tenant_version"}
     assert table_names == set(run_query(ledger, """
         SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace
           AND relkind IN ('r', 'p') AND NOT relispartition"""))

@@ -454,6 +454,52 @@ TEST_F(GrantTest, OnlyTheOldGrantOfALostOwnerExpires) {
   EXPECT_EQ(ReadCommittedCalls(), CountCalls(running_count));
 }
 
+TEST_F(GrantTest, LateReportPostsOnlyItsExcessToTheNextMonth) {
+  const int64_t month_end =
+      QueryInteger("SELECT get_month_bound(get_month_start(), 1)");
+  const std::vector<Ownership> lost = {*AcceptOne().ownership,
+                                       *AcceptOne().ownership};
+  ASSERT_OK(connection_->ExecuteScript(R"(
+    SELECT end_without_owner(streams) FROM streams; DELETE FROM streams;
+    DELETE FROM grants; SELECT roll_up_usage();
+    UPDATE requests SET created_time = created_time - 7200;
+    UPDATE usage_detail SET final_time = extract(epoch FROM now()) - 3600)"));
+  const Ownership owner = *AcceptOne().ownership;
+  Renew(owner, {0, 150, 150});
+
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    for (const Ownership& ownership : lost) Report(ownership, 40, "completed");
+  }
+  Report(owner, 150, "completed");
+
+  for (const char* stage : {"before the rollup", "after the rollup"}) {
+    SCOPED_TRACE(stage);
+    EXPECT_EQ(ReadUsage(*connection_, tenant_id_, {.end_time = month_end})
+                  ->expert_calls,
+              cap_);
+    EXPECT_EQ(ReadUsage(*connection_, tenant_id_, {})->expert_calls,
+              CountCalls(150) + 2 * CountCalls(40));
+    ASSERT_OK(connection_->Execute("SELECT roll_up_usage()"));
+  }
+}
+
+TEST_F(GrantTest, DenialSetsTheStateUnlessThatWouldWait) {
+  const Ownership owner = *AcceptOne().ownership;
+  Renew(owner, {0, kCapTokenCount, kCapTokenCount});
+  const auto is_cap_reached_after_denial = [this] {
+    EXPECT_TRUE(AcceptOne().grant.denial.has_value());
+    return ReadTenant(*connection_, "a").value().is_cap_reached;
+  };
+  EXPECT_FALSE(is_cap_reached_after_denial());
+  Report(owner, kCapTokenCount);
+  OpenTransaction admin(options_.url, "DELETE FROM api_keys WHERE false");
+  EXPECT_FALSE(is_cap_reached_after_denial());
+
+  admin.Commit();
+
+  EXPECT_TRUE(is_cap_reached_after_denial());
+}
+
 TEST_F(GrantTest, NewCapCountsRunningRequestsAndVoidsAllowances) {
   SetCap(kAmpleCap);
   Report(*AcceptOne().ownership, 0, "failed");

@@ -1,8 +1,48 @@
--- Returns a refusal for an item without access or past its payload limit, and the
+-- Returns an error code or NULL for each item. One with a continuation flag is a further
+-- prompt of an array, and shares its result. A tenant may store as much as all tenants
+-- leave of `total_limit`, so the largest ones are refused first, and some is always left.
+CREATE OR REPLACE FUNCTION find_storage_errors(
+  tenant_ids bigint[], new_payloads bytea[], shared_suffixes bytea[],
+  continuation_flags boolean[], tenant_limit bigint, total_limit bigint,
+  daily_request_limit bigint)
+RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  byte_limit bigint := least(tenant_limit, total_limit - (SELECT byte_count FROM payload_sum));
+  -- These two are at the index of each tenant's first item.
+  free_bytes bigint[];
+  request_counts bigint[];
+  first_index integer;
+  code text;
+  codes text[];
+BEGIN
+  FOR item_index IN 1 .. cardinality(tenant_ids) LOOP
+    first_index := array_position(tenant_ids, tenant_ids[item_index]);
+    IF first_index = item_index THEN
+      free_bytes[first_index] := count_free_payload_bytes(tenant_ids[item_index], byte_limit);
+      request_counts[first_index] := (
+        SELECT requests FROM usage_rollups
+        WHERE tenant_id = tenant_ids[item_index] AND span_seconds = 86400
+          AND start_time = floor(extract(epoch FROM now()))::bigint / 86400 * 86400);
+    END IF;
+    IF continuation_flags[item_index] IS NOT TRUE THEN
+      code := CASE WHEN request_counts[first_index] >= daily_request_limit THEN 'request_limit'
+                   WHEN (free_bytes[first_index] <= 0) IS NOT TRUE THEN NULL
+                   WHEN byte_limit = tenant_limit THEN 'payload_limit'
+                   ELSE 'total_payload_limit' END;
+    END IF;
+    codes[item_index] := code;
+    IF continuation_flags IS NOT NULL THEN
+      free_bytes[first_index] := free_bytes[first_index] - length(new_payloads[item_index])
+        - 1024 - coalesce(length(shared_suffixes[item_index]), 0);
+    END IF;
+  END LOOP;
+  RETURN codes;
+END $$;
+
+-- Returns a refusal for an item without access or past a storage limit, and the
 -- earlier request for one whose idempotency key is in use. See grant_accepts() for
--- capped tenants, SplitPayloads() for `shared_ids` and `shared_suffixes`, and
--- the table prompt_prefixes for the next four parameters. An item with a continuation
--- flag is a further prompt of an array, and shares its verdict on the payload limit.
+-- capped tenants, SplitPayloads() for `shared_ids` and `shared_suffixes`, the table
+-- prompt_prefixes for the next four parameters, and find_storage_errors() for the rest.
 CREATE OR REPLACE FUNCTION accept_requests(
   owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[],
   created_times bigint[], seeds bigint[], fingerprints bigint[],
@@ -13,34 +53,22 @@ CREATE OR REPLACE FUNCTION accept_requests(
   shared_ids bytea[] DEFAULT NULL, shared_suffixes bytea[] DEFAULT NULL,
   prompt_hashes bytea[] DEFAULT NULL, prompt_stems bytea[] DEFAULT NULL,
   prompt_suffixes bytea[] DEFAULT NULL, choice_counts integer[] DEFAULT NULL,
-  continuation_flags boolean[] DEFAULT NULL)
+  continuation_flags boolean[] DEFAULT NULL, total_payload_limit bigint DEFAULT NULL,
+  daily_request_limit bigint DEFAULT NULL)
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   pending_numbers bigint[] := ARRAY(SELECT generate_series(1, cardinality(ids)));
   inserted_numbers bigint[];
   access_errors text[];
-  free_bytes bigint[];  -- At the index of each tenant's first item.
-  first_index integer;
-  is_full boolean;
   item_index bigint;
 BEGIN
   PERFORM require_replication();
+  access_errors := find_storage_errors(
+    tenant_ids, new_payloads, shared_suffixes, continuation_flags, payload_limits[1],
+    total_payload_limit, daily_request_limit);
   FOR item_index IN 1 .. cardinality(ids) LOOP
-    first_index := array_position(tenant_ids, tenant_ids[item_index]);
-    IF first_index = item_index THEN
-      free_bytes[first_index] := count_free_payload_bytes(tenant_ids[item_index],
-                                                          payload_limits[item_index]);
-    END IF;
-    IF continuation_flags[item_index] IS NOT TRUE THEN
-      is_full := free_bytes[first_index] <= 0;
-    END IF;
-    IF continuation_flags IS NOT NULL THEN
-      free_bytes[first_index] := free_bytes[first_index] - length(new_payloads[item_index])
-        - 1024 - coalesce(length(shared_suffixes[item_index]), 0);
-    END IF;
     access_errors[item_index] := coalesce(
-      find_access_error(tenant_ids[item_index], key_ids[item_index]),
-      CASE WHEN is_full THEN 'payload_limit' END);
+      find_access_error(tenant_ids[item_index], key_ids[item_index]), access_errors[item_index]);
   END LOOP;
   LOOP  -- Repeats only if a conflicting row has just been deleted.
     -- Starting a statement costs more than inserting a row, so the items share one.

@@ -151,6 +151,24 @@ BEGIN
     WHERE id = ANY (changed_ids);
 END $$;
 
+-- Sets the state of the tenants that a denial has found at `caps`. It waits for no lock,
+-- and leaves a month's last seconds to update_caps(), whose lifting would miss it.
+CREATE OR REPLACE FUNCTION mark_caps_reached(tenant_ids bigint[], caps bigint[])
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM tenants WHERE id = ANY (tenant_ids) AND NOT is_cap_reached)
+     OR extract(epoch FROM now()) + 10 >= get_month_bound(get_month_start(), 1)
+     OR NOT pg_try_advisory_xact_lock_shared(hashtext('moeserve tenant rows')) THEN
+    RETURN;
+  END IF;
+  PERFORM FROM tenant_version FOR UPDATE SKIP LOCKED;
+  IF NOT FOUND THEN RETURN; END IF;
+  UPDATE tenants SET is_cap_reached = true WHERE id = ANY (ARRAY(
+    SELECT id FROM tenants WHERE id = ANY (tenant_ids) AND NOT is_cap_reached
+      AND monthly_expert_calls = caps[array_position(tenant_ids, id)]
+    FOR NO KEY UPDATE SKIP LOCKED));
+END $$;
+
 -- Compares the caps of up to `row_limit` tenants of each kind: those that were at their cap
 -- when the month began and, at most once a second, those with new usage and the next ones
 -- of all. Returns true if some of the first two kinds remain.

@@ -5,6 +5,10 @@
 -- also has other tenants' requests. Without either, it grants nothing, and the
 -- owners try again.
 
+-- The other advisory locks have 32-bit keys.
+CREATE OR REPLACE FUNCTION get_budget_lock_key(tenant bigint)
+RETURNS bigint LANGUAGE sql IMMUTABLE RETURN (1::bigint << 32) + tenant;
+
 -- Returns false if no unlocked allowance has `calls`.
 CREATE OR REPLACE FUNCTION draw_allowance(tenant bigint, calls bigint)
 RETURNS boolean LANGUAGE plpgsql AS $$
@@ -134,6 +138,8 @@ RETURNS TABLE (tenant_items grant_request[], denial text) LANGUAGE plpgsql AS $$
 DECLARE
   batch record;
   item grant_request;
+  reached_ids bigint[];
+  reached_caps bigint[];
 BEGIN
   FOR batch IN
     SELECT tenant_id, array_agg(listed) AS items, sum(max_calls)::bigint AS max_calls,
@@ -158,11 +164,15 @@ BEGIN
       tenant_items := batch.items;
       denial := 'cap_reserved';
       RETURN NEXT;
-    -- The other advisory locks have 32-bit keys.
-    ELSIF pg_try_advisory_xact_lock((1::bigint << 32) + batch.tenant_id) THEN
+    ELSIF pg_try_advisory_xact_lock(get_budget_lock_key(batch.tenant_id)) THEN
       tenant_items := batch.items;
       denial := allocate_budget(batch.tenant_id, batch.items, batch.request_calls);
       IF denial IS NOT NULL THEN RETURN NEXT; END IF;
+      IF denial = 'cap_reached' THEN
+        reached_ids := reached_ids || batch.tenant_id;
+        reached_caps := reached_caps || batch.cap;
+      END IF;
     END IF;
   END LOOP;
+  IF reached_ids IS NOT NULL THEN PERFORM mark_caps_reached(reached_ids, reached_caps); END IF;
 END $$;

@@ -38,6 +38,9 @@ BEGIN
     INSERT INTO payload_totals AS total
       SELECT tenant_id, sum(byte_count) FROM changes GROUP BY tenant_id
     ON CONFLICT (tenant_id) DO UPDATE SET byte_count = total.byte_count + excluded.byte_count
+  ), summed AS (
+    UPDATE payload_sum SET byte_count = byte_count + change
+      FROM (SELECT sum(byte_count) FROM changes) AS sums (change) WHERE change <> 0
   ), unshared AS (
     DELETE FROM shared_payloads AS shared
       WHERE shared_id = ANY (ARRAY(SELECT DISTINCT shared_id FROM changes))

@@ -106,6 +106,7 @@ DECLARE
   settled_ids text[];
   outcomes request_outcome[];
   has_notice boolean;
+  late_requests requests[];
   item record;
 BEGIN
   PERFORM require_replication();
@@ -154,6 +155,11 @@ BEGIN
                            request, true, false, NULL, NULL) AS result;
   END IF;
   IF cardinality(plain_numbers) = cardinality(ids) THEN RETURN; END IF;
+  SELECT list_late_requests(array_agg(id), array_agg(start_position + length(suffix) / 4))
+    INTO late_requests
+    FROM unnest(ids, start_positions, suffixes)
+      WITH ORDINALITY AS items (id, start_position, suffix, number)
+    WHERE number NOT IN (SELECT unnest(plain_numbers));
   FOR item IN
     SELECT * FROM unnest(ids, epochs, start_positions, suffixes, statuses, codes, messages)
       WITH ORDINALITY AS items (id, epoch, start_position, suffix, status, code, message,
@@ -169,4 +175,5 @@ BEGIN
       RETURN NEXT get_request(item.number, item.id, false, false);
     END IF;
   END LOOP;
+  PERFORM defer_excess_calls(late_requests);
 END $$;

@@ -8,10 +8,12 @@ RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   item record;
   result request_result;
+  late_requests requests[];
 BEGIN
   PERFORM require_replication();
   -- No takeover may come between the checks of the lease and of the epoch.
   PERFORM FROM streams WHERE id = ANY (ids) ORDER BY id FOR UPDATE;
+  late_requests := list_late_requests(ids, token_counts);
   FOR item IN
     SELECT * FROM unnest(ids, lease_ids, epochs, token_counts, statuses, codes)
       WITH ORDINALITY AS items (id, lease_id, epoch, token_count, status, code,
@@ -43,6 +45,7 @@ BEGIN
     result := get_request(item.number, item.id, false, false);
     IF result.id IS NOT NULL THEN RETURN NEXT result; END IF;
   END LOOP;
+  PERFORM defer_excess_calls(late_requests);
 END $$;
 
 -- Follows the replay of a spool file that no process has locked. Only then are its

@@ -42,3 +42,7 @@ DROP FUNCTION IF EXISTS update_caps;
 DROP FUNCTION IF EXISTS list_tenants_near_cap;
 DROP FUNCTION IF EXISTS expire_grants;
 DROP FUNCTION IF EXISTS accept_requests;
+
+-- One row: the sum of payload_totals.
+CREATE TABLE payload_sum AS
+  SELECT coalesce(sum(byte_count), 0)::bigint AS byte_count FROM payload_totals;
