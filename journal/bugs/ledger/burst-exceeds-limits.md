@@ -4,8 +4,11 @@
 
 **Cause.** An accept reads the payload total of the last maintenance, up to 2 s old. Gateways admit from replicated quotas, and lend a slot to a takeover.
 
-**Attempt.** The query that would add the tenant's pending `payload_changes` was timed with a new index, among 20,000 rows and on a busy machine. It took 7 µs
+**First attempt.** The query that would add the tenant's pending `payload_changes` was timed with a new index, among 20,000 rows and on a busy machine. It took 7 µs
 without pending rows, and 246 µs with 2,400, which the largest tenant has at 5,000 requests/s. The present check takes 4 µs. That cost grows with the square of
 a tenant's rate, and concurrent accepts would still miss each other, so it was not kept. No change to the stream slots or the buckets was built.
 
-**Test.** `test_burst_between_two_maintenance_runs_keeps_the_limit`, an expected failure. The races for stream slots have none.
+**Fix, for stored prompts.** That query runs only within 1 GiB of the limit, once for each tenant of a batch, and reads at most 5,000 rows. The requests of a batch count
+one by one, and an array as a whole. Batches that other gateways commit at the same moment still miss each other.
+
+**Tests.** `test_burst_between_two_maintenance_runs_keeps_the_limit` and `PayloadLimitCountsEachRequestOfABurstAndWholeArrays`. The races for stream slots have none.

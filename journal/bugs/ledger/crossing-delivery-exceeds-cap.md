@@ -14,4 +14,12 @@
 The cap held, but `insufficient_quota` no longer meant that it was spent, `cap_reached` was never reported, and a tenant could repeat unbilled
 work without limit. That breaks two promises to tighten one, so it was not kept. It needs an error of its own, given before the generation.
 
+**Other options,** not built. A body's length is unknown before its generation, so each breaks another promise:
+
+| Option | Breaks |
+|---|---|
+| Refuse a body whose `max_tokens` does not fit | A large `max_tokens` keeps no tenant from spending its cap |
+| End the body at the cap | A seed gives the same answer |
+| Post the excess to the next month, as for [a late spool](late-spool-exceeds-cap.md) | A request counts in the period of its creation; every tenant that reaches its cap would start the next month in debt |
+
 **Test.** `test_body_that_is_larger_than_the_cap_keeps_the_cap`, an expected failure.

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "gtest/gtest-spi.h"
 #include "storage/ledger/ledger_fixture_testing.h"
 #include "storage/ledger/open_transaction_testing.h"
 #include "storage/ledger/owner_call.h"
@@ -419,6 +420,26 @@ TEST_F(GrantTest, LostOwnerKeepsItsGrantUntilItsSpoolIsReplayed) {
       fmt::format("SELECT record_replayed_lease({})", kGrantLeaseId)));
 
   EXPECT_EQ(ReadCommittedCalls(), CountCalls(20));
+}
+
+TEST_F(GrantTest, KnownIssueReleasesTheGrantOfALostDisk) {
+  const Ownership owner = *AcceptOne().ownership;
+  Renew(owner, {0, 50, 50});
+  SpoolRecord replica{owner.request_id, kGrantLeaseId, owner.epoch};
+  replica.token_count = 20;
+  ASSERT_OK(ReplayDeliveries(*connection_, {&replica, 1}));
+  ASSERT_OK(connection_->ExecuteScript(fmt::format(R"(
+    SELECT renew_lease({});
+    UPDATE availability SET start_time = now() - interval '1 hour';
+    UPDATE leases SET renewed_at = now() - interval '1 min';
+    SELECT expire_leases('12 s', 10))",
+                                                   kGrantLeaseId)));
+  ASSERT_EQ(QueryInteger("SELECT billed_tokens FROM requests"), 20);
+
+  ASSERT_OK(RunMaintenance(*connection_, options_));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ReadCommittedCalls(), CountCalls(20)),
+                          "ReadCommittedCalls");
 }
 
 TEST_F(GrantTest, ReplayReleasesGrantsOnlyIfTheRenewalsEndedWithIt) {
