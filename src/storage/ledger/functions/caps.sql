@@ -140,14 +140,15 @@ BEGIN
            FROM tenants WHERE id = tenant)
     ORDER BY tenant;
   END IF;
-  SELECT array_agg(tenant), array_agg(delivered_calls) INTO changed_ids, call_counts
+  SELECT array_agg(tenant ORDER BY tenant), array_agg(delivered_calls ORDER BY tenant)
+    INTO changed_ids, call_counts
     FROM sum_spending(list_tenants_near_cap(tenant_ids, month_start), month_start)
     WHERE (SELECT is_cap_reached <> (monthly_expert_calls BETWEEN 0 AND delivered_calls)
            FROM tenants WHERE id = tenant);
   IF changed_ids IS NULL THEN RETURN; END IF;
-  -- One statement, because each one writes tenant_version.
+  -- One statement, because each one writes tenant_version. width_bucket() is a binary search.
   UPDATE tenants SET is_cap_reached = monthly_expert_calls
-      BETWEEN 0 AND call_counts[array_position(changed_ids, id)]
+      BETWEEN 0 AND call_counts[width_bucket(id, changed_ids)]
     WHERE id = ANY (changed_ids);
 END $$;
 
