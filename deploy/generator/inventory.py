@@ -26,7 +26,7 @@ DEFAULT_PORTS = {"controller": 7400, "controller-metrics": 9400,
 DEFAULT_MAX_CONNECTIONS = 800
 POSTGRES_CONNECTION_LIMIT = 262143
 # Each count has one more than the process keeps open, since a new connection ends its predecessor.
-GATEWAY_CONNECTION_COUNT = 7
+GATEWAY_CONNECTION_COUNT = 8
 CONTROLLER_CONNECTION_COUNT = 2
 RESERVED_CONNECTION_COUNT = 30  # For Patroni, the monitors, backups and operators.
 PROTECTED_PATH_PATTERNS = {"ProtectSystem": "/(usr|boot|efi|etc)/",  # By systemd's setting.

@@ -23,7 +23,9 @@ absl::Status OwnerCallServer::HandleCall(Connection& connection,
     worker_.emplace(event_loop_, std::move(options));
   }
   worker_->Submit<wire::OwnerReply>(
-      [call](auto& ledger) { return ExecuteOwnerCall(ledger, call); },
+      [this, call](auto& ledger) {
+        return ExecuteOwnerCall(ledger, lock_filter_, call);
+      },
       MakeReplySender<wire::OwnerReply>(connection, MessageType::kOwnerReply,
                                         call.call_id()));
   return absl::OkStatus();

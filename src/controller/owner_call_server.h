@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "net/rpc/connection.h"
+#include "storage/ledger/row_lock_filter.h"
 #include "storage/postgres/worker.h"
 
 namespace moeserve {
@@ -23,6 +24,7 @@ class OwnerCallServer {
  private:
   boost::asio::io_context& event_loop_;
   const std::string ledger_url_;
+  RowLockFilter lock_filter_;               // For the thread of `worker_`.
   std::optional<postgres::Worker> worker_;  // Its thread starts on demand.
 };
 

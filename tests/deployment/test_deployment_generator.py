@@ -245,7 +245,7 @@ def test_gateways_share_the_endpoint_and_the_spool(tmp_path, settings, expected_
     ("gap-limit = 0.12", 'listen = "a:1"', "flags.orchestrator.listen is derived"),
     ("gap-limit", "gap-limt", "unknown flag flags.orchestrator.gap-limt; did you mean gap-limit?"),
     ("gap-limit = 0.12", 'kv-memory = "lots"', "flags.orchestrator.kv-memory must be a size such"),
-    ("count = 2", "count = 64", "ledger.max-connections must be at least 930 for 128 gateways"),
+    ("count = 2", "count = 64", "ledger.max-connections must be at least 1058 for 128 gateways"),
     ("[endpoint]", "ports.orchestrator-metrics = 7200\n[endpoint]",
      "ports.orchestrator-metrics must differ from the listen port of expert-host on worker-1"),
     ("hosts.worker-4", 'hosts."../x"', "a host name must have 1 to 63"),

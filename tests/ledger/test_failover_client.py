@@ -41,7 +41,7 @@ def run_standby(primary):
                              f"--dbname={primary.url}")
         run_postgres_program(
             "pg_ctl", "start", data_flag, f"--log={directory}/log", "-o",
-            f"-p {port} -h 127.0.0.1 -k '' -F -c max_connections=400 -c cluster_name=standby")
+            f"-p {port} -h 127.0.0.1 -k '' -F -c max_connections=800 -c cluster_name=standby")
         try:
             primary.run_sql("ALTER SYSTEM SET synchronous_standby_names = standby")
             primary.run_sql("SELECT pg_reload_conf()")

@@ -106,7 +106,7 @@ std::map<std::string, std::string> GetPostgresSettings() {
       // kill.
       {"unix_socket_directories", ""},
       {"dynamic_shared_memory_type", "mmap"},
-      {"max_connections", "400"},
+      {"max_connections", "800"},
       {"shared_buffers", "512MB"},
       {"max_wal_size", "2GB"},
       // The details of an error may quote a row, which may hold a prompt.

@@ -49,6 +49,12 @@ bool ClaimUndoer::HasUndo(const std::string& request_id) const {
 void ClaimUndoer::SubmitUndo(int64_t claim_id) {
   releases_.Add(undos_.at(claim_id).claim,
                 [this, claim_id](const auto& result) {
+                  // A locked request must not keep others from being claimed.
+                  if (postgres::IsLockTimeout(result.status())) {
+                    failed_claim_count_ -=
+                        std::exchange(undos_.at(claim_id).has_failed, false);
+                    return SubmitUndo(claim_id);
+                  }
                   if (!result.ok()) return retry_claim_ids_.push_back(claim_id);
                   const Undo undo = undos_.extract(claim_id).mapped();
                   failed_claim_count_ -= undo.has_failed;
@@ -57,6 +63,7 @@ void ClaimUndoer::SubmitUndo(int64_t claim_id) {
 }
 
 void ClaimUndoer::Tick(TimePoint now) {
+  releases_.Tick();
   if (relay_ && !retry_claim_ids_.empty() && now >= relay_time_) {
     relay_time_ = now + kUndoRelayInterval;
     RelayUndos();

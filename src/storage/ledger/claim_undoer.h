@@ -8,8 +8,8 @@
 #include "absl/container/flat_hash_map.h"
 #include "storage/ledger/ledger.h"
 #include "storage/ledger/request_store.h"
+#include "storage/ledger/request_write_batcher.h"
 #include "storage/ledger/spool.h"
-#include "storage/postgres/batcher.h"
 
 namespace moeserve {
 
@@ -51,7 +51,7 @@ class ClaimUndoer {
   const LeaseId lease_id_;
   Spool& spool_;
   const Ledger::Relay relay_;
-  postgres::Batcher<RequestReference, std::optional<Claim>> releases_;
+  RequestWriteBatcher<RequestReference> releases_;
   absl::flat_hash_map<int64_t, Undo> undos_;  // By claim id.
   std::vector<int64_t> retry_claim_ids_;
   int failed_claim_count_ = 0;

@@ -73,7 +73,7 @@ bool ClaimWriter::IsHealthy() const {
 }
 
 template <typename Item>
-void ClaimWriter::AddClaim(RequestBatcher<Item>& batcher, Item item,
+void ClaimWriter::AddClaim(auto& batcher, Item item,
                            const RequestReference& reference,
                            LedgerCallback<Claim> callback) {
   if (!IsAvailable()) {
@@ -92,8 +92,9 @@ void ClaimWriter::AddClaim(RequestBatcher<Item>& batcher, Item item,
           RecordAcceptResult(result.status());
         }
         if (!result.ok()) undoer_.RecordUndo(reference);
-        if (undoer_.StartUndo(reference, /*has_failed=*/!result.ok()) &&
-            result.ok()) {
+        const bool has_failed =
+            !result.ok() && !postgres::IsLockTimeout(result.status());
+        if (undoer_.StartUndo(reference, has_failed) && result.ok()) {
           result = absl::CancelledError("the accept was withdrawn");
         }
         absl::StatusOr<Claim> claim = UnwrapClaim(std::move(result));

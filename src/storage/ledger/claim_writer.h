@@ -36,7 +36,10 @@ class ClaimWriter {
   void ShortenAcceptInterval() { accepts_.ShortenInterval(); }
 
   // Call every 100 ms.
-  void Tick(TimePoint now) { undoer_.Tick(now); }
+  void Tick(TimePoint now) {
+    takeovers_.Tick();
+    undoer_.Tick(now);
+  }
 
   // As in Ledger.
   bool IsAvailable() const;
@@ -51,8 +54,7 @@ class ClaimWriter {
 
  private:
   template <typename Item>
-  void AddClaim(RequestBatcher<Item>& batcher, Item item,
-                const RequestReference& reference,
+  void AddClaim(auto& batcher, Item item, const RequestReference& reference,
                 LedgerCallback<Claim> callback);
   void RecordAcceptResult(const absl::Status& status);
 
@@ -61,7 +63,7 @@ class ClaimWriter {
   prometheus::Histogram& duration_histogram_;
   postgres::Worker worker_;
   RequestBatcher<AcceptItem> accepts_;
-  RequestBatcher<RequestReference> takeovers_;
+  RequestWriteBatcher<RequestReference> takeovers_;
   ClaimUndoer undoer_;
   absl::flat_hash_map<std::string, RequestReference> open_accepts_;  // By id.
   int64_t accept_failure_count_ = 0;  // Since the last success.

@@ -16,6 +16,8 @@ absl::StatusOr<Grant> DecodeGrant(const wire::OwnerCall& call,
   if (!reply.ok()) return absl::UnavailableError(reply.status().message());
   if (reply->grants_size() != call.renewals_size())
     return absl::UnavailableError("the relaying gateway renews no grants");
+  if (std::ranges::binary_search(reply->locked_indices(), index))
+    return postgres::MakeLockTimeoutError();
   const wire::RenewedGrant& renewed = reply->grants(index);
   if (!renewed.is_owner())
     return absl::AbortedError("the ownership was superseded or settled");
@@ -90,6 +92,7 @@ void GrantRenewer::SendQueuedRenewals() {
   if (renewals.empty()) return pacer_.SkipInterval();
   is_call_in_flight_ = true;
   call->set_renewal_number(++call_count_);
+  call->set_can_skip_locked_requests(true);
   channel_.Call(call, [this, call, renewals = std::move(renewals),
                        start_time = Clock::now()](
                           const absl::StatusOr<wire::OwnerReply>& reply) {

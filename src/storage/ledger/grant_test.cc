@@ -69,7 +69,8 @@ class GrantTest : public LedgerTest {
     renewal.set_sent_token_count(request.sent_token_count);
     renewal.set_required_token_count(request.required_token_count);
     renewal.set_max_token_count(request.max_token_count);
-    const auto reply = ExecuteOwnerCall(*connection_, call);
+    RowLockFilter lock_filter;
+    const auto reply = ExecuteOwnerCall(*connection_, lock_filter, call);
     EXPECT_OK(reply);
     return reply.value().grants(0);
   }

@@ -52,10 +52,8 @@ class PostgresLedger : public Ledger {
                                   "1 if the ledger accepts writes")),
         queue_gauge_(AddGauge(metrics, "ledger_queued_writes",
                               "Checkpoints and settlements not yet sent")),
-        owner_channel_(
-            event_loop,
-            connector_->GetWorkerOptions("progress", options.timeout),
-            listener.relay),
+        owner_channel_(event_loop, *connector_, options.timeout,
+                       listener.relay),
         tenant_watcher_(event_loop, *connector_, options.timeout, tenants,
                         std::move(listener.on_tenants_changed), owner_channel_),
         owner_(owner_channel_, options, lease_id, *spool_,
@@ -133,7 +131,8 @@ class PostgresLedger : public Ledger {
   }
 
   bool IsCommitStalled() const override {
-    return !IsAvailable() || owner_channel_.IsInDoubt();
+    return !IsAvailable() || owner_channel_.IsInDoubt() ||
+           owner_.HasLockedRequests(Clock::now());
   }
 
   SpoolChangeLog& spool_change_log() override { return spool_->change_log(); }
@@ -295,7 +294,8 @@ absl::StatusOr<TenantWatcher::Snapshot> StartLease(LedgerConnector& connector,
   RETURN_IF_ERROR(CheckRetentionFlags(connection, options));
   const wire::OwnerCall renewal =
       MakeNoticePoll(lease_id, {}, /*should_renew_lease=*/true);
-  RETURN_IF_ERROR(ExecuteOwnerCall(connection, renewal).status());
+  RowLockFilter lock_filter;
+  RETURN_IF_ERROR(ExecuteOwnerCall(connection, lock_filter, renewal).status());
   return TenantWatcher::ReadSnapshot(connection, {});
 }
 

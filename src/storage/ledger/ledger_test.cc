@@ -240,11 +240,12 @@ TEST_F(LedgerTest, OwnCallWaitsBehindAtMostOneRelayedCall) {
   Gateway& peer = AddGateway();
   const std::vector relayed_ownerships = {Accept(sender), Accept(sender)};
   const Ownership ownership = Accept(peer);
+  OpenTransaction(options_.url, kAddSlowUpdateTrigger).Commit();
   std::vector<OpenTransaction> locks;
   locks.reserve(relayed_ownerships.size());
   for (const Ownership& relayed : relayed_ownerships) {
-    locks.emplace_back(options_.url, "SELECT FROM streams WHERE id = '" +
-                                         relayed.request_id + "' FOR UPDATE");
+    locks.emplace_back(options_.url, "SELECT pg_advisory_xact_lock(hashtext('" +
+                                         relayed.request_id + "'))");
   }
   ASSERT_TRUE(RunUntil([&] { return !peer.ledger->IsCommitStalled(); }));
   const auto reply_codes = std::make_shared<std::vector<StatusCode>>();
@@ -260,7 +261,8 @@ TEST_F(LedgerTest, OwnCallWaitsBehindAtMostOneRelayedCall) {
   }
   peer.ledger->Checkpoint(ownership, MakeTokens(2));
   ASSERT_TRUE(RunUntil([&] {
-    return locks.front().HasWaiter() && peer.ledger->IsCommitStalled();
+    return QueryInteger(kCountSlowUpdates) > 0 &&
+           peer.ledger->IsCommitStalled();
   }));
 
   locks.front().Commit();

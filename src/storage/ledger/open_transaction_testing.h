@@ -9,6 +9,21 @@
 
 namespace moeserve {
 
+// Makes an update of a stream slow, without a lock wait, while another session
+// holds the advisory lock hashtext(id).
+inline constexpr char kAddSlowUpdateTrigger[] = R"(
+  CREATE FUNCTION delay_update() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    WHILE NOT pg_try_advisory_xact_lock_shared(hashtext(NEW.id)) LOOP
+      PERFORM pg_sleep(0.01);
+    END LOOP;
+    RETURN NEW;
+  END $$;
+  CREATE TRIGGER delay_update BEFORE UPDATE ON streams
+    FOR EACH ROW EXECUTE FUNCTION delay_update())";
+inline constexpr char kCountSlowUpdates[] =
+    "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND "
+    "datname = current_database()";
+
 // Runs `statements` and holds their locks until Commit(), to force a race.
 class OpenTransaction {
  public:

@@ -1,5 +1,6 @@
 #include "storage/ledger/owner_call.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -153,6 +154,88 @@ absl::StatusOr<wire::OwnerReply> PollTenants(Connection& connection,
   return reply;
 }
 
+// Returns the items of `call` that have `indices`, as a call of their own.
+wire::OwnerCall SelectItems(const wire::OwnerCall& call,
+                            std::span<const int> indices) {
+  wire::OwnerCall part;
+  part.set_lease_id(call.lease_id());
+  part.set_renewal_number(call.renewal_number());
+  for (const int index : indices) {
+    if (!call.progress().empty()) *part.add_progress() = call.progress(index);
+    if (!call.renewals().empty()) *part.add_renewals() = call.renewals(index);
+    if (!call.failed_claims().empty())
+      *part.add_failed_claims() = call.failed_claims(index);
+  }
+  return part;
+}
+
+// Converts the reply to SelectItems() into one to `call`.
+wire::OwnerReply RestoreIndices(const wire::OwnerCall& call,
+                                std::span<const int> indices,
+                                const wire::OwnerReply& part) {
+  wire::OwnerReply reply;
+  reply.set_has_no_notice(part.has_no_notice());
+  for (const auto& [index, settled] : part.settled())
+    (*reply.mutable_settled())[indices[index]] = settled;
+  for (const int index : part.unknown_indices())
+    reply.add_unknown_indices(indices[index]);
+  while (reply.grants_size() < call.renewals_size()) reply.add_grants();
+  for (int index = 0; index < part.grants_size(); ++index)
+    *reply.mutable_grants(indices[index]) = part.grants(index);
+  return reply;
+}
+
+// A delivery is granted whole or not at all, so this returns `indices` without
+// the renewals of a delivery that has one outside them.
+std::vector<int> RemovePartialDeliveries(const wire::OwnerCall& call,
+                                         std::span<const int> indices) {
+  absl::flat_hash_set<int64_t> partial_deliveries;
+  for (int index = 0; index < call.renewals_size(); ++index) {
+    if (!std::ranges::binary_search(indices, index))
+      partial_deliveries.insert(call.renewals(index).delivery_number());
+  }
+  std::vector<int> whole_indices(indices.begin(), indices.end());
+  std::erase_if(whole_indices, [&](int index) {
+    return !partial_deliveries.empty() &&
+           partial_deliveries.contains(call.renewals(index).delivery_number());
+  });
+  return whole_indices;
+}
+
+// Executes a call whose items name requests.
+absl::StatusOr<wire::OwnerReply> WriteUnlockedRequests(
+    Connection& connection, RowLockFilter& lock_filter,
+    const wire::OwnerCall& call, decltype(&WriteProgress) write_requests) {
+  std::vector<absl::string_view> ids;
+  for (const auto& item : call.progress()) ids.push_back(item.request_id());
+  for (const auto& item : call.renewals()) ids.push_back(item.request_id());
+  for (const auto& item : call.failed_claims())
+    ids.push_back(item.request_id());
+  std::vector<int> indices;  // Of the executed items.
+  wire::OwnerReply reply;
+  const auto write_items = [&](std::span<const int> unlocked) -> absl::Status {
+    std::vector<int> selected = RemovePartialDeliveries(call, unlocked);
+    if (selected.empty()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(
+        reply, selected.size() == ids.size()
+                   ? write_requests(connection, call)
+                   : write_requests(connection, SelectItems(call, selected)));
+    indices = std::move(selected);
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(
+      lock_filter.RunUnlockedItems(connection, ids, write_items).status());
+  if (indices.size() == ids.size()) return reply;
+  if (!call.can_skip_locked_requests())
+    return absl::AbortedError("another session holds a lock on a request");
+  reply = RestoreIndices(call, indices, reply);
+  for (int index = 0; index < std::ssize(ids); ++index) {
+    if (!std::ranges::binary_search(indices, index))
+      reply.add_locked_indices(index);
+  }
+  return reply;
+}
+
 }  // namespace
 
 OwnerCallKind GetCallKind(const wire::OwnerCall& call) {
@@ -193,6 +276,7 @@ wire::OwnerCall MakeTenantPoll(const std::string& known_version) {
 }
 
 absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(Connection& connection,
+                                                  RowLockFilter& lock_filter,
                                                   const wire::OwnerCall& call) {
   if (!call.ledger_ids().empty()) {
     ASSIGN_OR_RETURN(
@@ -204,11 +288,12 @@ absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(Connection& connection,
   }
   switch (GetCallKind(call)) {
     case OwnerCallKind::kRecordProgress:
-      return WriteProgress(connection, call);
+      return WriteUnlockedRequests(connection, lock_filter, call,
+                                   WriteProgress);
     case OwnerCallKind::kUndoClaims:
-      return UndoClaims(connection, call);
+      return WriteUnlockedRequests(connection, lock_filter, call, UndoClaims);
     case OwnerCallKind::kRenewGrants:
-      return RenewGrants(connection, call);
+      return WriteUnlockedRequests(connection, lock_filter, call, RenewGrants);
     case OwnerCallKind::kPollNotices:
       return PollNotices(connection, call);
     case OwnerCallKind::kPollTenants:

@@ -8,6 +8,7 @@
 #include "absl/status/statusor.h"
 #include "storage/ledger/owner.pb.h"
 #include "storage/ledger/request_store.h"
+#include "storage/ledger/row_lock_filter.h"
 #include "storage/ledger/tenant.h"
 #include "storage/postgres/connection.h"
 
@@ -35,7 +36,8 @@ wire::OwnerCall MakeTenantPoll(const std::string& known_version);
 // Blocks. Returns FailedPrecondition, and executes nothing, if `call` has
 // `ledger_ids` and the ledger has none of them.
 absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(
-    postgres::Connection& connection, const wire::OwnerCall& call);
+    postgres::Connection& connection, RowLockFilter& lock_filter,
+    const wire::OwnerCall& call);
 
 // Requires the reply to a tenant poll, with a `tenant_version`.
 TenantDirectory DecodeTenants(const wire::OwnerReply& reply);

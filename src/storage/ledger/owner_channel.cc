@@ -16,10 +16,17 @@ constexpr size_t kMaxRelayedCallCount = 5;
 }  // namespace
 
 OwnerChannel::OwnerChannel(boost::asio::io_context& event_loop,
-                           postgres::Worker::Options worker_options,
+                           LedgerConnector& connector, Duration timeout,
                            Ledger::Relay relay)
     : relay_(std::move(relay)),
-      worker_(event_loop, std::move(worker_options)) {}
+      lease_lane_(event_loop, connector.GetWorkerOptions("lease", timeout)),
+      progress_lane_(event_loop,
+                     connector.GetWorkerOptions("progress", timeout)) {}
+
+OwnerChannel::Lane& OwnerChannel::SelectLane(const wire::OwnerCall& call) {
+  return GetCallKind(call) == OwnerCallKind::kPollNotices ? lease_lane_
+                                                          : progress_lane_;
+}
 
 void OwnerChannel::Call(std::shared_ptr<const wire::OwnerCall> call,
                         Callback callback) {
@@ -29,10 +36,14 @@ void OwnerChannel::Call(std::shared_ptr<const wire::OwnerCall> call,
 }
 
 void OwnerChannel::ServeRelayedCall(wire::OwnerCall call, Callback callback) {
-  if (IsInDoubt() || relayed_calls_.size() == kMaxRelayedCallCount)
+  Lane& lane = SelectLane(call);
+  if (!renewal_time_ || lane.IsStalled(Clock::now()) ||
+      lease_lane_.IsStalled(Clock::now()) ||
+      lane.relayed_calls.size() == kMaxRelayedCallCount) {
     return RefuseCall(std::move(callback));
-  relayed_calls_.push_back({std::move(call), std::move(callback)});
-  if (relayed_calls_.size() == 1) SubmitRelayedCall();
+  }
+  lane.relayed_calls.push_back({std::move(call), std::move(callback)});
+  if (lane.relayed_calls.size() == 1) SubmitRelayedCall(lane);
 }
 
 void OwnerChannel::RefuseCall(Callback callback) {
@@ -41,60 +52,64 @@ void OwnerChannel::RefuseCall(Callback callback) {
 }
 
 // A slow ledger makes all gateways relay. This gateway's own calls must not
-// expire behind theirs, so `worker_` has one of those at a time.
-void OwnerChannel::SubmitRelayedCall() {
-  worker_.Submit<wire::OwnerReply>(
-      [call = std::move(relayed_calls_.front().call)](auto& connection) {
-        return ExecuteOwnerCall(connection, call);
+// expire behind theirs, so a worker has one of those at a time.
+void OwnerChannel::SubmitRelayedCall(Lane& lane) {
+  lane.worker.Submit<wire::OwnerReply>(
+      [&lane,
+       call = std::move(lane.relayed_calls.front().call)](auto& connection) {
+        return ExecuteOwnerCall(connection, lane.lock_filter, call);
       },
-      [this](absl::StatusOr<wire::OwnerReply> reply) {
-        const Callback callback = std::move(relayed_calls_.front().callback);
-        relayed_calls_.pop_front();
-        if (IsInDoubt()) {
-          for (RelayedCall& queued : std::exchange(relayed_calls_, {}))
+      [this, &lane](absl::StatusOr<wire::OwnerReply> reply) {
+        std::deque<RelayedCall>& calls = lane.relayed_calls;
+        const Callback callback = std::move(calls.front().callback);
+        calls.pop_front();
+        if (!renewal_time_ || lane.IsStalled(Clock::now())) {
+          for (RelayedCall& queued : std::exchange(calls, {}))
             RefuseCall(std::move(queued.callback));
         }
-        if (!relayed_calls_.empty()) SubmitRelayedCall();
+        if (!calls.empty()) SubmitRelayedCall(lane);
         callback(std::move(reply));
       });
 }
 
 void OwnerChannel::Advance(TimePoint now) {
-  const bool is_stalled = IsStalled(now);
+  const bool is_in_doubt = !renewal_time_ || IsStalled(now);
   for (const auto& pending : pending_calls_) {
+    const Lane& lane = SelectLane(*pending->call);
     // Calls that are submitted together expire together. On a failing
     // connection they take turns, or the first would starve the others.
-    const bool can_submit =
-        renewal_time_ ? !is_stalled : submission_times_.empty();
+    const bool can_submit = renewal_time_ && !lane.has_failed
+                                ? !lane.IsStalled(now)
+                                : lane.submission_times.empty();
     if (!pending->is_submitted && can_submit) Submit(pending, now);
     if (relay_ && !pending->is_being_relayed &&
-        (is_stalled || !renewal_time_)) {
+        (is_in_doubt || lane.has_failed)) {
       Relay(pending);
     }
   }
 }
 
-bool OwnerChannel::IsStalled(TimePoint now) const {
-  return !submission_times_.empty() &&
-         now - submission_times_.front() >= kRelayDelay;
+bool OwnerChannel::Lane::IsStalled(TimePoint now) const {
+  return !submission_times.empty() &&
+         now - submission_times.front() >= kRelayDelay;
 }
 
 void OwnerChannel::Submit(const std::shared_ptr<PendingCall>& pending,
                           TimePoint now) {
+  Lane& lane = SelectLane(*pending->call);
   pending->is_submitted = true;
-  submission_times_.push_back(now);
-  worker_.Submit<wire::OwnerReply>(
-      [call = pending->call](auto& connection) {
-        return ExecuteOwnerCall(connection, *call);
+  lane.submission_times.push_back(now);
+  lane.worker.Submit<wire::OwnerReply>(
+      [&lane, call = pending->call](auto& connection) {
+        return ExecuteOwnerCall(connection, lane.lock_filter, *call);
       },
-      [this, pending, now](absl::StatusOr<wire::OwnerReply> reply) {
-        submission_times_.pop_front();
+      [this, &lane, pending, now](absl::StatusOr<wire::OwnerReply> reply) {
+        lane.submission_times.pop_front();
+        lane.has_failed = !reply.ok();
         pending->direct_error = reply.status();
-        if (!reply.ok()) {
-          renewal_time_.reset();
-        } else if (pending->call->should_renew_lease()) {
+        if (!reply.ok() && &lane == &lease_lane_) renewal_time_.reset();
+        if (reply.ok() && pending->call->should_renew_lease())
           RecordRenewal(now);
-        }
         FinishAttempt(pending, std::move(reply));
         Advance(Clock::now());
       });

@@ -64,9 +64,11 @@ TEST_F(ProgressBatchTest, ReplyShowsWhetherTheLeaseHasANotice) {
   wire::OwnerCall call;
   *call.add_progress() = MakeItem(ownership, 0, 2);
 
+  RowLockFilter lock_filter;
   for (const LeaseId lease_id : {1, 2}) {
     call.set_lease_id(lease_id);
-    ASSERT_OK_AND_ASSIGN(const auto reply, ExecuteOwnerCall(connection, call));
+    ASSERT_OK_AND_ASSIGN(const auto reply,
+                         ExecuteOwnerCall(connection, lock_filter, call));
     EXPECT_EQ(reply.has_no_notice(), lease_id == 2);
     EXPECT_TRUE(reply.settled().empty());
   }

@@ -21,6 +21,7 @@ void RequestCanceller::Cancel(const RequestReference& reference,
 }
 
 void RequestCanceller::Tick() {
+  cancels_.Tick();
   for (const auto& retry : std::exchange(retries_, {})) retry();
 }
 

@@ -8,7 +8,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "storage/ledger/cancel_policy.h"
-#include "storage/ledger/request_store.h"
+#include "storage/ledger/request_write_batcher.h"
 
 namespace moeserve {
 
@@ -38,7 +38,7 @@ class RequestCanceller {
                       const absl::StatusOr<RequestRecord>& record);
 
   const Duration timeout_;
-  RequestBatcher<CancelItem> cancels_;
+  RequestWriteBatcher<CancelItem> cancels_;
   // By request id. None is empty.
   absl::flat_hash_map<std::string, std::deque<Waiter>> waiters_;
   std::vector<std::function<void()>> retries_;  // Run at the next tick.

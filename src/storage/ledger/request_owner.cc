@@ -17,6 +17,7 @@ constexpr Duration kMinCheckpointInterval = std::chrono::milliseconds(800);
 constexpr Duration kMaxRenewalInterval = std::chrono::seconds(1);
 // A renewal that is this late makes the gateway unhealthy.
 constexpr Duration kMaxRenewalDelay = std::chrono::seconds(2);
+constexpr Duration kLockRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kMaxIncompleteSettlementTimeout = std::chrono::seconds(10);
 
 int GetEndPosition(const wire::RequestProgress& item) {
@@ -173,6 +174,8 @@ void RequestOwner::Settle(const Ownership& ownership,
 
 void RequestOwner::Tick(TimePoint now) {
   Poll(now);
+  for (Key& key : std::exchange(locked_settlements_, {}))
+    settlement_queue_.push_back(std::move(key));
   WriteBatch();
   ExpireSettlementCallbacks(now);
 }
@@ -210,6 +213,7 @@ void RequestOwner::EnqueueUrgently(OwnedRequest& request) {
 wire::OwnerCall RequestOwner::TakeBatch(TimePoint now) {
   wire::OwnerCall batch;
   batch.set_lease_id(lease_id_);
+  batch.set_can_skip_locked_requests(true);
   for (; !settlement_queue_.empty() && batch.progress_size() < kMaxBatchSize;
        settlement_queue_.pop_front()) {
     *batch.add_progress() = requests_.at(settlement_queue_.front()).unconfirmed;
@@ -248,6 +252,10 @@ void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
   may_have_notice_ = !reply.ok() || !reply->has_no_notice();
   for (int index = 0; index < batch.progress_size(); ++index) {
     const wire::RequestProgress& item = batch.progress(index);
+    if (reply.ok() && absl::c_binary_search(reply->locked_indices(), index)) {
+      DeferLockedItem(item);
+      continue;
+    }
     if (reply.ok()) {
       ConfirmProgress(item, GetOutcome(*reply, index));
       continue;
@@ -264,6 +272,22 @@ void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
   if (has_backlog) pacer_.SkipInterval();
   if (reply.ok() && may_have_notice_) Poll(Clock::now());
   if (reply.ok() && (has_backlog || has_urgent_write_)) WriteBatch();
+}
+
+void RequestOwner::DeferLockedItem(const wire::RequestProgress& item) {
+  last_lock_time_ = Clock::now();
+  OwnedRequest& request = requests_.at(GetKey(item));
+  if (item.has_status()) {
+    locked_settlements_.push_back(GetKey(item));
+  } else if (!request.unconfirmed.has_status() &&
+             !request.is_checkpoint_queued) {
+    request.checkpoint_time = last_lock_time_ + kLockRetryInterval;
+    Enqueue(request);
+  }
+}
+
+bool RequestOwner::HasLockedRequests(TimePoint now) const {
+  return now < last_lock_time_ + 2 * kMinCheckpointInterval;
 }
 
 // The callbacks run last, because they may change `requests_`.

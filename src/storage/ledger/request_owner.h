@@ -58,13 +58,16 @@ class RequestOwner {
   // without a relay is overdue by LedgerOptions::timeout, or the spool is full.
   bool CanAddOwnership(TimePoint now) const;
   bool IsRenewalLate(TimePoint now) const;
+  // Returns true while another session's lock keeps a write from committing.
+  bool HasLockedRequests(TimePoint now) const;
   bool IsOwnedOrClaimed(const Ownership& ownership) const {
     return requests_.contains(GetKey(ownership)) ||
            open_claim_counts_.contains(ownership.request_id);
   }
   bool HasPendingWrites() const { return is_writing_ || GetQueueSize() > 0; }
   size_t GetQueueSize() const {
-    return settlement_queue_.size() + checkpoint_queue_.size();
+    return settlement_queue_.size() + locked_settlements_.size() +
+           checkpoint_queue_.size();
   }
 
  private:
@@ -108,6 +111,7 @@ class RequestOwner {
   void WriteBatch();
   void FinishBatch(const wire::OwnerCall& batch,
                    const absl::StatusOr<wire::OwnerReply>& reply);
+  void DeferLockedItem(const wire::RequestProgress& item);
   void ConfirmProgress(const wire::RequestProgress& item,
                        absl::StatusOr<Outcome> outcome);
   void Poll(TimePoint now);
@@ -125,6 +129,8 @@ class RequestOwner {
   absl::flat_hash_map<std::string, int> open_claim_counts_;
   size_t open_claim_count_ = 0;  // The sum of `open_claim_counts_`.
   std::deque<Key> settlement_queue_;
+  std::vector<Key> locked_settlements_;  // Queued again at the next tick.
+  TimePoint last_lock_time_;
   std::set<std::pair<TimePoint, Key>> checkpoint_queue_;  // By checkpoint_time.
   std::set<std::pair<TimePoint, Key>> settlement_deadlines_;
   std::vector<SpoolRecord> unknown_records_;

@@ -42,6 +42,8 @@ using OptionArray =
     std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)>;
 
 constexpr const char* kStatementErrorPayload = "moeserve/statement-error";
+constexpr const char* kLockTimeoutPayload = "moeserve/lock-timeout";
+constexpr absl::string_view kLockNotAvailableState = "55P03";
 
 absl::Status MakeUnavailableError(std::string message) {
   absl::RemoveExtraAsciiWhitespace(&message);
@@ -176,6 +178,14 @@ absl::StatusOr<Result> Connection::Execute(const std::string& statement,
     ASSIGN_OR_RETURN(precondition_names.emplace_back(),
                      PrepareStatement(precondition, {}));
   }
+  if (lock_timeout_) {
+    ASSIGN_OR_RETURN(
+        precondition_names.emplace_back(),
+        PrepareStatement(
+            fmt::format("SELECT set_config('lock_timeout', '{}s', true)",
+                        ToSeconds(*lock_timeout_)),
+            {}));
+  }
   std::string barrier_name;
   if (has_barrier_) {
     ASSIGN_OR_RETURN(barrier_name, PrepareStatement(kReplicationBarrier, {}));
@@ -205,7 +215,7 @@ absl::StatusOr<Result> Connection::Execute(const std::string& statement,
   if (!is_sent) return GetLastError();
   ASSIGN_OR_RETURN(std::vector<Result> results, ReadResults(has_check ? 2 : 1));
   if (has_check) {
-    const Result& barrier = results[preconditions_.size() + 1];
+    const Result& barrier = results[precondition_names.size() + 1];
     if (barrier.GetRowCount() == 0 || results.back().GetRowCount() == 0) {
       return MakeUnavailableError(
           "the commit has waited for no standby, because "
@@ -213,7 +223,7 @@ absl::StatusOr<Result> Connection::Execute(const std::string& statement,
     }
     if (on_commit_) on_commit_(barrier.GetRow(0).ReadInteger());
   }
-  return std::move(results[preconditions_.size()]);
+  return std::move(results[precondition_names.size()]);
 }
 
 absl::StatusOr<Result> Connection::ExecuteLocalRead(
@@ -254,6 +264,16 @@ bool IsStatementError(const absl::Status& status) {
   return status.GetPayload(kStatementErrorPayload).has_value();
 }
 
+bool IsLockTimeout(const absl::Status& status) {
+  return status.GetPayload(kLockTimeoutPayload).has_value();
+}
+
+absl::Status MakeLockTimeoutError() {
+  absl::Status error = MakeUnavailableError("another session holds a lock");
+  error.SetPayload(kLockTimeoutPayload, absl::Cord());
+  return error;
+}
+
 absl::Status Connection::GetLastError() const {
   return MakeUnavailableError(PQerrorMessage(connection_.get()));
 }
@@ -287,6 +307,7 @@ absl::Status Connection::WaitUntilResultIsReady() {
 absl::StatusOr<std::vector<Result>> Connection::ReadResults(
     int transaction_count) {
   std::vector<Result> results;
+  bool has_lock_timeout = false;
   while (true) {
     RETURN_IF_ERROR(WaitUntilResultIsReady());
     PGresult* handle = PQgetResult(connection_.get());
@@ -299,6 +320,12 @@ absl::StatusOr<std::vector<Result>> Connection::ReadResults(
     const ExecStatusType status = PQresultStatus(handle);
     if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK) {
       results.push_back(std::move(result));
+    } else if (lock_timeout_ &&
+               PQpipelineStatus(connection_.get()) != PQ_PIPELINE_OFF &&
+               (status == PGRES_PIPELINE_ABORTED ||
+                absl::NullSafeStringView(PQresultErrorField(
+                    handle, PG_DIAG_SQLSTATE)) == kLockNotAvailableState)) {
+      has_lock_timeout = true;  // The rest of the pipeline must be read.
     } else if (status != PGRES_PIPELINE_SYNC ||
                (--transaction_count == 0 &&
                 PQexitPipelineMode(connection_.get()) == 0)) {
@@ -314,6 +341,7 @@ absl::StatusOr<std::vector<Result>> Connection::ReadResults(
   if (PQtransactionStatus(connection_.get()) != PQTRANS_IDLE) {
     return GetLastError();
   }
+  if (has_lock_timeout) return MakeLockTimeoutError();
   return results;
 }
 

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -53,6 +54,11 @@ class Result {
 // failed or timed out.
 bool IsStatementError(const absl::Status& status);
 
+// Returns true if a statement waited longer than its lock timeout. It then has
+// changed nothing, and the connection stays usable.
+bool IsLockTimeout(const absl::Status& status);
+absl::Status MakeLockTimeoutError();
+
 // Returns the settings of `url` over the defaults, or InvalidArgument.
 absl::StatusOr<ConnectionSettings> ParseUrl(const std::string& url);
 
@@ -79,6 +85,11 @@ class Connection {
   // Statements fail after `deadline`. The default is one minute after Open().
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
   TimePoint deadline() const { return deadline_; }
+
+  // Bounds each wait for a lock in Execute(); see IsLockTimeout().
+  void set_lock_timeout(std::optional<Duration> timeout) {
+    lock_timeout_ = timeout;
+  }
 
   // While the server is silent, `is_stale` runs every 50 ms with the duration
   // of that silence. The statement fails if it returns true.
@@ -147,6 +158,7 @@ class Connection {
   std::unique_ptr<absl::Status> warning_ = std::make_unique<absl::Status>();
   ConnectionHandle connection_;
   std::vector<std::string> preconditions_;
+  std::optional<Duration> lock_timeout_;
   bool has_barrier_ = false;
   bool requires_standby_ = false;
   std::function<void(int64_t)> on_commit_;

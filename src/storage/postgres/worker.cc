@@ -54,7 +54,6 @@ Duration Worker::GetTimeout() const {
 }
 
 void Worker::Enqueue(Job job) {
-  job.submission_time = Clock::now();
   const std::lock_guard lock(mutex_);
   if (jobs_.size() >= kMaxQueuedJobs) {
     Post(std::bind_front(std::move(job.on_done),

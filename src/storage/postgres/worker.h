@@ -45,10 +45,12 @@ class Worker {
   // the worker is destroyed first. A job that fails with Unavailable runs
   // again on a new connection, so it must be idempotent. Jobs with
   // different `fairness_key`s run round-robin instead of in order.
+  // `queue_duration`, which the job has spent in another queue, counts toward
+  // its timeout.
   template <typename Value>
   void Submit(std::function<absl::StatusOr<Value>(Connection&)> job,
               std::function<void(absl::StatusOr<Value>)> callback,
-              int64_t fairness_key = 0) {
+              int64_t fairness_key = 0, Duration queue_duration = {}) {
     auto result = std::make_shared<absl::StatusOr<Value>>();
     Enqueue({.run =
                  [result, job = std::move(job)](Connection& connection) {
@@ -60,7 +62,8 @@ class Worker {
                    if (!status.ok()) *result = std::move(status);
                    callback(std::move(*result));
                  },
-             .fairness_key = fairness_key});
+             .fairness_key = fairness_key,
+             .submission_time = Clock::now() - queue_duration});
   }
 
   // Returns `timeout`, or twice that while the watcher reaches a host: a

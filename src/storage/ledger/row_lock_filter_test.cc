@@ -1,0 +1,179 @@
+#include "storage/ledger/row_lock_filter.h"
+
+#include "storage/ledger/ledger_fixture_testing.h"
+#include "storage/ledger/open_transaction_testing.h"
+#include "storage/ledger/owner_call.h"
+#include "storage/ledger/schema.h"
+
+namespace moeserve {
+namespace {
+
+using testing::ElementsAre;
+
+class RowLockTest : public LedgerTest {
+ protected:
+  OpenTransaction LockRow(const Ownership& ownership,
+                          const std::string& table = "streams") const {
+    return {options_.url, "SELECT FROM " + table + " WHERE id = '" +
+                              ownership.request_id + "' FOR UPDATE"};
+  }
+};
+
+TEST_F(RowLockTest, LockedRequestsDelayNoOtherWrite) {
+  options_.timeout = std::chrono::minutes(2);  // Longer than RunUntil().
+  Gateway& gateway = AddGateway();
+  const std::vector locked = {Accept(gateway), Accept(gateway), Accept(gateway),
+                              Accept(gateway)};
+  std::vector<OpenTransaction> locks;
+  locks.reserve(locked.size());
+  for (const Ownership& ownership : locked)
+    locks.push_back(LockRow(ownership, locks.empty() ? "requests" : "streams"));
+  int success_count = 0;
+  const auto count_success = [&](const auto& result) {
+    EXPECT_OK(result);
+    ++success_count;
+  };
+  gateway.ledger->Settle(locked[0], MakeTokens(3), {}, count_success);
+  gateway.ledger->Checkpoint(locked[1], MakeTokens(2),
+                             [&] { ++success_count; });
+  gateway.ledger->TakeOver(tenant_id_, locked[2].request_id, key_id_,
+                           count_success);
+  gateway.ledger->Cancel(tenant_id_, locked[3].request_id, count_success);
+  gateway.ledger->RenewGrant(locked[3], {}, [](const auto& grant) {
+    EXPECT_TRUE(postgres::IsLockTimeout(grant.status()));
+  });
+
+  const Ownership other = Accept(gateway);
+  CommitCheckpoint(gateway, other, 1);
+  const Claim claim = TakeOver(gateway, other.request_id);
+  EXPECT_THAT(Settle(gateway, other, 1, RequestStatus::kFailed),
+              HasError(absl::StatusCode::kAborted, ""));
+  ASSERT_OK(Settle(gateway, claim.ownership.value(), 2));
+  EXPECT_OK(Call<RequestRecord>(gateway, &Ledger::Cancel, tenant_id_,
+                                other.request_id));
+
+  EXPECT_EQ(success_count, 0);
+  EXPECT_TRUE(RunUntil([&] {
+    // The spool's replica protects the deliveries of the locked requests.
+    return gateway.ledger->IsHealthy() && gateway.ledger->IsCommitStalled();
+  }));
+  for (OpenTransaction& lock : locks) lock.Commit();
+  ASSERT_TRUE(RunUntil([&] {
+    return std::ranges::count(gateway.notices, OwnerNotice::kCancelRequested) >
+           0;
+  }));
+  ASSERT_OK(Settle(gateway, locked[3], 0, RequestStatus::kCancelled));
+  EXPECT_TRUE(RunUntil([&] { return success_count == 4; }));
+  EXPECT_EQ(Find(gateway, locked[0].request_id)->usage, GetExpectedUsage(3));
+  EXPECT_EQ(Find(gateway, locked[1].request_id)->tokens, MakeTokens(2));
+}
+
+TEST_F(RowLockTest, ResumeOfALockedRequestFailsAlone) {
+  options_.timeout = std::chrono::seconds(2);
+  Gateway& gateway = AddGateway();
+  const Ownership ownership = Accept(gateway);
+  OpenTransaction lock = LockRow(ownership);
+
+  EXPECT_THAT(TryTakeOver(gateway, ownership.request_id),
+              HasError(absl::StatusCode::kUnavailable, "lock"));
+
+  EXPECT_OK(Settle(gateway, Accept(gateway), 1));
+  lock.Commit();
+  EXPECT_OK(Settle(gateway, ownership, 1));
+  EXPECT_TRUE(RunUntil([&] { return !gateway.ledger->HasPendingWrites(); }));
+}
+
+TEST_F(RowLockTest, StatementWaitsOnlyOnceForALock) {
+  Gateway& gateway = AddGateway();
+  const std::vector ownerships = {Accept(gateway), Accept(gateway)};
+  const std::vector<absl::string_view> ids = {ownerships[0].request_id,
+                                              ownerships[1].request_id};
+  OpenTransaction lock = LockRow(ownerships[0]);
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  RowLockFilter filter;
+  std::vector<size_t> item_counts;
+  const auto lock_rows = [&](std::span<const int> indices) {
+    item_counts.push_back(indices.size());
+    return connection
+        .Execute("SELECT FROM streams WHERE id = ANY ($1) FOR UPDATE",
+                 postgres::Parameters().AddArray(
+                     indices,
+                     [&](int index) { return ownerships[index].request_id; }))
+        .status();
+  };
+
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_THAT(filter.RunUnlockedItems(connection, ids, lock_rows).value(),
+                ElementsAre(0));
+  }
+  lock.Commit();
+  EXPECT_THAT(filter.RunUnlockedItems(connection, ids, lock_rows).value(),
+              ElementsAre());
+
+  EXPECT_THAT(item_counts, ElementsAre(2, 1, 1, 2));
+}
+
+TEST_F(RowLockTest, ReplyNamesTheLockedItemsAndTheirDeliveries) {
+  Gateway& gateway = AddGateway();
+  const std::vector ownerships = {Accept(gateway), Accept(gateway),
+                                  Accept(gateway)};
+  const OpenTransaction lock = LockRow(ownerships[0]);
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  RowLockFilter filter;
+  wire::OwnerCall renewals;
+  wire::OwnerCall settlements;
+  for (const Ownership& ownership : ownerships) {
+    wire::GrantRenewal& renewal = *renewals.add_renewals();
+    renewal.set_request_id(ownership.request_id);
+    renewal.set_epoch(1);
+    renewal.set_delivery_number(renewals.renewals_size() / 3);
+    wire::RequestProgress& progress = *settlements.add_progress();
+    progress.set_request_id(ownership.request_id);
+    progress.set_epoch(1);
+    progress.set_status("completed");
+  }
+  renewals.set_can_skip_locked_requests(true);
+
+  ASSERT_OK_AND_ASSIGN(auto reply,
+                       ExecuteOwnerCall(connection, filter, renewals));
+  EXPECT_THAT(reply.locked_indices(), ElementsAre(0, 1));
+  EXPECT_TRUE(reply.grants(2).is_owner());
+
+  // A caller that reads no `locked_indices` would drop the first settlement.
+  EXPECT_THAT(ExecuteOwnerCall(connection, filter, settlements).status(),
+              HasError(absl::StatusCode::kAborted, "lock"));
+  settlements.set_can_skip_locked_requests(true);
+  ASSERT_OK_AND_ASSIGN(reply,
+                       ExecuteOwnerCall(connection, filter, settlements));
+  EXPECT_THAT(reply.locked_indices(), ElementsAre(0));
+  EXPECT_THAT(reply.settled(),
+              testing::UnorderedElementsAre(testing::Key(1), testing::Key(2)));
+}
+
+TEST_F(RowLockTest, LeaseIsRenewedAndNoticesArriveDuringASlowCheckpoint) {
+  options_.timeout = std::chrono::minutes(2);  // Longer than RunUntil().
+  Gateway& gateway = AddGateway();
+  const Ownership slow = Accept(gateway);
+  const Ownership cancelled = Accept(gateway);
+  OpenTransaction(options_.url, kAddSlowUpdateTrigger).Commit();
+  const OpenTransaction delay(
+      options_.url,
+      "SELECT pg_advisory_xact_lock(hashtext('" + slow.request_id + "'))");
+  gateway.ledger->Checkpoint(slow, MakeTokens(1));
+  ASSERT_TRUE(RunUntil([&] { return QueryInteger(kCountSlowUpdates) > 0; }));
+
+  QueryInteger(
+      "UPDATE leases SET renewed_at = now() - interval '5 s' RETURNING 0");
+  gateway.ledger->Cancel(tenant_id_, cancelled.request_id, [](const auto&) {});
+
+  EXPECT_TRUE(RunUntil([&] {
+    return !gateway.notices.empty() &&
+           QueryInteger(
+               "SELECT count(*) FROM leases WHERE renewed_at > now() "
+               "- interval '4 s'") == 1;
+  }));
+  EXPECT_TRUE(gateway.ledger->HasPendingWrites());
+}
+
+}  // namespace
+}  // namespace moeserve
