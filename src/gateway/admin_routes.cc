@@ -220,7 +220,16 @@ void AddTenantAdminRoutes(Router& router, Ledger& ledger, BodyWorker& worker) {
             [&ledger, handler,
              parameter_names](const HttpCall& call) -> absl::Status {
               RETURN_IF_ERROR(call.RejectOtherParameters(parameter_names));
-              return handler(ledger, call);
+              absl::Status status = handler(ledger, call);
+              if (!absl::IsNotFound(status)) return status;
+              // Another process may just have created the tenant.
+              ledger.WaitForCurrentTenants(
+                  [&ledger, handler, call](absl::Status status) {
+                    if (status.ok()) status = handler(ledger, call);
+                    if (!status.ok())
+                      call.SendError(ConvertLedgerError(status));
+                  });
+              return absl::OkStatus();
             });
       };
   add_route("GET", "/admin/tenants", HandleListTenants);

@@ -312,7 +312,8 @@ void GenerationEndpoints::AdmitPossibleRepeat(
   if (request.idempotency_key.empty())
     return admit_repeat(absl::NotFoundError(""));
   context_.ledger.FindRequest({.tenant_id = request.tenant_id,
-                               .idempotency_key = request.idempotency_key},
+                               .idempotency_key = request.idempotency_key,
+                               .include_tokens = false},
                               admit_repeat);
 }
 

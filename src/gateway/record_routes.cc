@@ -58,9 +58,10 @@ absl::Status HandleList(BodyWorker& worker, Ledger& ledger,
 }
 
 absl::Status HandleLookup(Ledger& ledger, const HttpCall& call) {
-  ledger.FindRequest(
-      {.tenant_id = call.tenant.id, .id = call.path_arguments[0]},
-      MakeLedgerCallback(call, MakeRecordResponse));
+  ledger.FindRequest({.tenant_id = call.tenant.id,
+                      .id = call.path_arguments[0],
+                      .include_tokens = false},
+                     MakeLedgerCallback(call, MakeRecordResponse));
   return absl::OkStatus();
 }
 

@@ -20,6 +20,10 @@
 namespace moeserve {
 namespace {
 
+// Of the requests that wait for the check of an unknown key.
+constexpr size_t kMaxWaitingByteCount = size_t{64} << 20;
+constexpr size_t kWaitingCallOverhead = 4096;
+
 // Returns `text` as a short ASCII string for an error message.
 std::string EscapeText(const std::string& text) {
   return absl::CHexEscape(text.substr(0, kMaxQuotedValueSize));
@@ -113,7 +117,7 @@ void Router::AddRoute(std::string method, std::string pattern, Access access,
 }
 
 void Router::Dispatch(HttpRequest request,
-                      std::shared_ptr<HttpExchange> exchange) const {
+                      std::shared_ptr<HttpExchange> exchange) {
   HttpCall call{.request = std::move(request), .exchange = std::move(exchange)};
   absl::StatusOr<RequestTarget> target = CatchExceptions(
       [&] { return RequestTarget::Parse(call.request.target); });
@@ -129,18 +133,9 @@ void Router::Dispatch(HttpRequest request,
       continue;
     }
     call.path_arguments = *std::move(path_arguments);
-    if (const auto error = Authorize(route.access, call)) {
-      return call.SendError(*error);
-    }
-    if (const auto response = RejectContentEncoding(call.request)) {
-      call.exchange->SendResponse(*response);
-      return;
-    }
-    absl::Status status;
-    if (route.access == Access::kAdmin) status = RejectUnreadAdminFields(call);
-    if (status.ok()) status = route.handler(call);
-    if (!status.ok()) call.SendError(ToApiError(status));
-    return;
+    if (route.access == Access::kTenant && MayHaveNewKey(call))
+      return RunRouteWithCurrentKeys(route, std::move(call));
+    return RunRoute(route, call);
   }
   if (allowed_methods.empty()) {
     return call.SendError(
@@ -156,6 +151,47 @@ void Router::Dispatch(HttpRequest request,
                                      QuoteText(call.request.method)),
                          "method_not_allowed"},
                         {{"Allow", allowed}}));
+}
+
+bool Router::MayHaveNewKey(const HttpCall& call) const {
+  const std::string key = GetBearerKey(call.request);
+  const auto tenants = ledger_.tenants();
+  return tenants && HasApiKeyFormat(key) && !tenants->FindByApiKey(key);
+}
+
+void Router::RunRouteWithCurrentKeys(const Route& route, HttpCall call) {
+  const size_t byte_count = call.request.body.size() + kWaitingCallOverhead;
+  if (waiting_byte_count_ >= kMaxWaitingByteCount) {
+    return call.SendError(MakeUnavailableError(
+        "overloaded", "too many requests with unknown API keys are waiting"));
+  }
+  waiting_byte_count_ += byte_count;
+  ledger_.WaitForCurrentTenants(
+      [this, &route, byte_count,
+       call = std::move(call)](const absl::Status& status) mutable {
+        waiting_byte_count_ -= byte_count;
+        if (!status.ok()) return call.SendError(MakeLedgerUnavailableError());
+        // The key may belong to a lost ledger that is yet to be restored.
+        if (ledger_.tenants()->tenants().empty()) {
+          return call.SendError(MakeUnavailableError(
+              MakeLedgerUnavailableError().code, "the ledger has no tenants"));
+        }
+        RunRoute(route, call);
+      });
+}
+
+void Router::RunRoute(const Route& route, HttpCall& call) const {
+  if (const auto error = Authorize(route.access, call)) {
+    return call.SendError(*error);
+  }
+  if (const auto response = RejectContentEncoding(call.request)) {
+    call.exchange->SendResponse(*response);
+    return;
+  }
+  absl::Status status;
+  if (route.access == Access::kAdmin) status = RejectUnreadAdminFields(call);
+  if (status.ok()) status = route.handler(call);
+  if (!status.ok()) call.SendError(ToApiError(status));
 }
 
 std::optional<ApiError> Router::Authorize(Access access, HttpCall& call) const {

@@ -42,7 +42,8 @@ absl::StatusOr<std::optional<int64_t>> ParseIntegerParameter(
     const std::string& name, const std::string& text, int64_t minimum,
     int64_t maximum);
 
-// Finds the handler of a request and checks its key, without any I/O.
+// Finds the handler of a request and checks its key. Only a key that this
+// gateway does not know waits for the ledger, since it may be new.
 class Router {
  public:
   enum class Access { kPublic, kTenant, kAdmin };
@@ -52,7 +53,7 @@ class Router {
   using Handler = std::function<absl::Status(HttpCall&)>;
 
   // `ledger` must outlive the router.
-  Router(const Ledger& ledger, std::string admin_key)
+  Router(Ledger& ledger, std::string admin_key)
       : ledger_(ledger), admin_key_(std::move(admin_key)) {}
 
   // `pattern` is as in RequestTarget::Match().
@@ -64,8 +65,7 @@ class Router {
     on_denial_ = std::move(handler);
   }
 
-  void Dispatch(HttpRequest request,
-                std::shared_ptr<HttpExchange> exchange) const;
+  void Dispatch(HttpRequest request, std::shared_ptr<HttpExchange> exchange);
 
  private:
   struct Route {
@@ -75,11 +75,15 @@ class Router {
     Handler handler;
   };
 
+  bool MayHaveNewKey(const HttpCall& call) const;
+  void RunRouteWithCurrentKeys(const Route& route, HttpCall call);
+  void RunRoute(const Route& route, HttpCall& call) const;
   std::optional<ApiError> Authorize(Access access, HttpCall& call) const;
 
-  const Ledger& ledger_;
+  Ledger& ledger_;
   const std::string admin_key_;
   std::vector<Route> routes_;
+  size_t waiting_byte_count_ = 0;  // In RunRouteWithCurrentKeys().
   std::function<void(const Tenant&)> on_denial_;
 };
 

@@ -171,17 +171,10 @@ def test_refusal_may_wait_for_the_failover_of_a_replicated_ledger(seconds, expec
     assert [rule for rule, _ in time_checks.check_request_times(bounds, request)] == expected_rules
 
 
-@pytest.mark.parametrize("start_time, faults, expected_rules", [
-    (102.9, [], []),
-    (103.1, [], ["unexpected_status"]),
-    (110, [make_fault("gateway-0", "partition", 99, 111)], []),
-    (110, [make_fault("gateway-1", "partition", 99, 111)], ["unexpected_status"]),
-    (110, [make_fault("gateway-0", "partition", 104, 111)], ["unexpected_status"])])
-def test_new_key_is_refused_only_until_its_gateway_reaches_the_ledger(start_time, faults,
-                                                                      expected_rules):
-    request = make_request(make_exchange("post", start_time, status=401))
-    assert [rule for rule, _ in cap_checks.check_statuses(
-        {"start_time": 100}, request, FaultLog(faults))] == expected_rules
+@pytest.mark.parametrize("faults", [[], [make_fault("gateway-0", "partition", 99, 111)]])
+def test_catches_a_401_for_a_new_key(faults):
+    request = make_request(make_exchange("post", 100, status=401))
+    assert "unexpected_status" in dict(cap_checks.check_progress(request, FaultLog(faults), None))
 
 
 def test_catches_late_acceptance_without_a_ledger():

@@ -19,17 +19,6 @@ def count_largest_delivery(request):
                 for row in request.rows], default=0)
 
 
-def check_statuses(tenant, request, fault_log):
-    """A gateway may answer 401 only until it can have read the new tenant's key."""
-    for response in request.attempts:
-        may_lack_key = not fault_log.is_known or (
-            response.start_time
-            < fault_log.find_ledger_contact_time(response, tenant["start_time"]))
-        if not (response.status in (None, *stream_checks.EXPECTED_STATUSES[response.kind])
-                or response.status == 401 and may_lack_key):
-            yield "unexpected_status", f"got {response.status}: {response.content}"
-
-
 def may_lack_grant(request, fault_log):
     """Whether a lost spool has kept the reservation for which the request was last refused."""
     return request.may_reach_cap and any(
@@ -37,13 +26,11 @@ def may_lack_grant(request, fault_log):
         not fault_log.is_known or any(fault["kind"] == "empty_disk" for fault in fault_log.faults))
 
 
-def check_progress(tenant, request, fault_log, bounds):
+def check_progress(request, fault_log, bounds):
     """The rules that need no reference tokens. `bounds` is None without the time rules."""
-    yield from check_statuses(tenant, request, fault_log)
+    yield from stream_checks.check_statuses(request)
     yield from stream_checks.check_interrupted_endings(request, fault_log)
-    # A client does not repeat a 401, which check_statuses() has judged.
-    if not may_lack_grant(request, fault_log) and all(
-            response.status != 401 for response in request.attempts):
+    if not may_lack_grant(request, fault_log):
         yield from stream_checks.check_completion(request)
     if bounds:
         yield from time_checks.check_request_times(bounds, request)
@@ -78,7 +65,7 @@ def list_requests(tenant):
 def check_tenant(tenant, fault_log, bounds):
     requests = list_requests(tenant)
     for request in requests:
-        yield from check_progress(tenant, request, fault_log, bounds)
+        yield from check_progress(request, fault_log, bounds)
         yield from check_request(request, fault_log)
     yield from check_cap(tenant, requests, count_largest_delivery)
 
@@ -99,7 +86,7 @@ def count_crossing_delivery(requests, count_delivery):
     billed = [request for request in requests
               if any(row["usage"]["expert_calls"] for row in request.rows)]
     last_start_time = max([next(response.start_time for response in request.attempts
-                                if response.request_id or response.status not in (401, 429))
+                                if response.request_id or response.status != 429)
                            for request in billed], default=0)
     return max([EXPERTS_PER_TOKEN * LAYER_COUNT,
                 *(count_delivery(request) for request in billed

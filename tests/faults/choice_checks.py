@@ -158,7 +158,7 @@ def check_choice_tenants(tenants, fault_log, bounds=None):
     for tenant in tenants:
         requests = list_requests(tenant)
         for request in requests:
-            for rule, message in itertools.chain(check_progress(tenant, request, fault_log, bounds),
+            for rule, message in itertools.chain(check_progress(request, fault_log, bounds),
                                                  check_request(request, fault_log)):
                 yield rule, f"request {request.index} with choices ({request.behavior}): {message}"
         yield from check_cap(tenant, requests, count_largest_delivery)

@@ -1,15 +1,13 @@
-"""A key that was created while a gateway reaches the ledger by no route."""
+"""Keys and tenants that a gateway has not read yet."""
 
 import json
 
 from harness.client import Client
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger_proxy import run_gateway_behind_proxy
 from harness.load import SHORT_BODY, kill_processes, wait_for_status
 from harness.program import run_moeserve
 
 
-@mark_known_issue("a gateway treats every key that it has not read yet as invalid")
 def test_isolated_gateway_refuses_a_new_key_with_a_retryable_error(start_cluster):
     cluster = start_cluster(no_restart=True)
     with run_gateway_behind_proxy(cluster) as (client, proxy):
@@ -21,6 +19,28 @@ def test_isolated_gateway_refuses_a_new_key_with_a_retryable_error(start_cluster
 
         response = Client(client.base_url, tenant["api_key"]).complete(SHORT_BODY)
 
-        assert response.status in (401, 503)
-        with check_known_issue():
-            assert response.status == 503
+        assert response.parse_json(503)["error"]["retryable"]
+        assert Client(client.base_url, "not-a-key").complete(SHORT_BODY).status == 401
+
+
+def test_new_tenant_and_its_key_work_on_another_gateway_at_once(start_cluster):
+    cluster = start_cluster(gateways=2)
+    urls = cluster.read_description()["gateways"]
+    admins = [Client(url, cluster.make_admin_client().api_key) for url in urls]
+
+    for index in range(10):
+        api_key = admins[0].request("PUT", f"/admin/tenants/a{index}", {}).parse_json(201)["api_key"]
+        assert Client(urls[1], api_key).request("GET", "/v1/usage").status == 200
+        assert admins[0].request("PUT", f"/admin/tenants/b{index}", {}).status == 201
+        assert admins[1].request("GET", f"/admin/tenants/b{index}").status == 200
+
+    assert Client(urls[1], "sk-" + "0" * 48).request("GET", "/v1/usage").status == 401
+    assert admins[1].request("GET", "/admin/tenants/absent").status == 404
+
+
+def test_ledger_without_tenants_refuses_a_key_with_a_retryable_error(start_cluster):
+    """As the empty replacement of a lost ledger is, until its restore."""
+    cluster = start_cluster(tenants=0)
+    client = Client(cluster.read_description()["gateways"][0], "sk-" + "0" * 48)
+
+    assert client.complete(SHORT_BODY).parse_json(503)["error"]["retryable"]

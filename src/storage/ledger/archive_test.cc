@@ -53,7 +53,8 @@ class ArchiveTest : public LedgerTest {
   }
 
   std::optional<Claim> FindClaim(const RequestQuery& query) {
-    return FindRequests(*connection_, {&query, 1}).value()[0];
+    const LookupItem item{query};
+    return FindRequests(*connection_, {&item, 1}).value()[0];
   }
 
   std::vector<std::string> ListIds(const Period& period = {},
@@ -179,7 +180,7 @@ TEST_F(ArchiveTest, LateEvidenceIsBilledOnceWhileRowsMove) {
     });
     const auto report_evidence = [&] {
       auto connection = OpenLedger(options_.url).value();
-      const RequestQuery query{tenant_id_, id};
+      const LookupItem query{{tenant_id_, id}};
       for (int count = 4; count <= kTokenCount; ++count) {
         ReportTokens(connection, id, count);
         EXPECT_GE(FindRequests(connection, {&query, 1})

@@ -158,20 +158,26 @@ class PostgresLedger : public Ledger {
 
   void FindRequest(RequestQuery query,
                    Callback<RequestRecord> callback) override {
-    lookups_.Add(std::move(query),
-                 [callback = std::move(callback)](ItemResult result) {
-                   callback(UnwrapRecord(std::move(result)));
-                 });
+    const TenantId tenant_id = query.tenant_id;
+    lookups_.Add(
+        {std::move(query), lookups_.has_group_item()},
+        [callback = std::move(callback)](ItemResult result) {
+          callback(UnwrapRecord(std::move(result)));
+        },
+        tenant_id);
   }
 
   void MatchPrompt(PrefixQuery query,
                    Callback<std::vector<PrefixMatch>> callback) override {
+    const TenantId tenant_id = query.tenant_id;
     // The accepts that follow have already waited for a batch.
-    prefix_queries_.Add(std::move(query),
-                        [this, callback = std::move(callback)](auto matches) {
-                          claims_.ShortenAcceptInterval();
-                          callback(std::move(matches));
-                        });
+    prefix_queries_.Add(
+        std::move(query),
+        [this, callback = std::move(callback)](auto matches) {
+          claims_.ShortenAcceptInterval();
+          callback(std::move(matches));
+        },
+        tenant_id);
   }
 
   void ListRequests(RequestListQuery query,
@@ -185,11 +191,17 @@ class PostgresLedger : public Ledger {
 
   void GetUsage(TenantId tenant_id, Period period,
                 Callback<PeriodUsage> callback) override {
-    report_worker_.Submit<PeriodUsage>(
-        [tenant_id, period](auto& connection) {
-          return ReadUsage(connection, tenant_id, period);
+    usage_queries_.Add(
+        {tenant_id, period},
+        [callback = std::move(callback)](const auto& usage) {
+          callback(usage.ok() ? *usage : usage.status());
         },
-        std::move(callback), tenant_id);
+        tenant_id);
+  }
+
+  void WaitForCurrentTenants(
+      std::function<void(absl::Status)> callback) override {
+    tenant_watcher_.WaitForCurrentTenants(std::move(callback));
   }
 
   void PutTenant(TenantUpdate update,
@@ -276,7 +288,9 @@ class PostgresLedger : public Ledger {
   postgres::Worker query_worker_;
   postgres::Worker report_worker_;  // Keeps slow reads from delaying resumes.
   RequestCanceller canceller_;
-  RequestBatcher<RequestQuery> lookups_;
+  RequestBatcher<LookupItem> lookups_;
+  postgres::Batcher<UsageQuery, absl::StatusOr<PeriodUsage>> usage_queries_{
+      report_worker_, ReadUsageBatch};
   postgres::Batcher<PrefixQuery, std::vector<PrefixMatch>> prefix_queries_;
   LedgerMaintainer maintainer_;
   ResumeWindowQueue resume_windows_;

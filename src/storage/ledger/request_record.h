@@ -114,6 +114,7 @@ struct RequestRecord {
   // The delivered tokens, as of the last checkpoint or settlement.
   // `usage` counts more after the replay of a spool: at once with
   // RequestQuery::include_payload, and otherwise when the request has ended.
+  // Empty after a cancel, and without RequestQuery::include_tokens.
   std::vector<TokenId> tokens;
   std::string payload;  // Only with RequestQuery::include_payload.
 };
@@ -127,6 +128,7 @@ struct RequestQuery {
   std::string id;  // Any bytes.
   std::string idempotency_key;
   bool include_payload = false;
+  bool include_tokens = true;
 };
 
 // Selects a page of a tenant's requests, newest first.

@@ -23,6 +23,9 @@ using postgres::Result;
 using postgres::RowReader;
 
 constexpr int64_t kMaxTime = int64_t{1} << 62;
+// These bound the time for which a statement delays other tenants' reads.
+constexpr int64_t kMaxLookupBytes = 1 << 20;
+constexpr size_t kMaxUsageBatchSize = 64;
 // Of the functions whose rows can have an ownership.
 constexpr char kClaimColumns[] = "*, get_granted_tokens(id, owner_epoch)";
 
@@ -203,6 +206,28 @@ absl::StatusOr<std::optional<int64_t>> FindDeletionTime(
           Parameters().Add(query.tenant_id).Add(start_time).Add(end_time)));
   if (result.GetRowCount() == 0) return std::nullopt;
   return result.GetRow(0).ReadInteger();
+}
+
+absl::StatusOr<PeriodUsage> ReadUsageRow(RowReader row, const Period& period) {
+  const auto [start_time, end_time] = ClampPeriod(period);
+  const PeriodUsage usage{{.requests = row.ReadInteger(),
+                           .prompt_tokens = row.ReadInteger(),
+                           .cached_tokens = row.ReadInteger(),
+                           .completion_tokens = row.ReadInteger(),
+                           .expert_calls = row.ReadInteger()},
+                          /*adjustment_expert_calls=*/row.ReadInteger(),
+                          /*is_final=*/row.ReadBool()};
+  if (!usage.is_final) return usage;
+  for (const auto& [name, bound] :
+       {std::pair("start_time", start_time), std::pair("end_time", end_time)}) {
+    if (!row.ReadBool()) continue;
+    return MakeParameterError(
+        name, fmt::format("{} of a final period must be a multiple of 900 (a "
+                          "quarter of an hour) "
+                          "once its usage by second is past retention; got {}",
+                          name, bound));
+  }
+  return usage;
 }
 
 template <typename Range>
@@ -389,7 +414,7 @@ BatchResult CancelRequests(Connection& connection,
 }
 
 BatchResult FindRequests(Connection& connection,
-                         std::span<const RequestQuery> items) {
+                         std::span<const LookupItem> items) {
   using Query = const RequestQuery&;
   Parameters parameters;
   parameters.AddArray(items, &RequestQuery::tenant_id)
@@ -399,9 +424,16 @@ BatchResult FindRequests(Connection& connection,
                   return HashIdempotencyKey(
                       query.id.empty() ? query.idempotency_key : "");
                 })
-      .AddArray(items, &RequestQuery::include_payload);
+      .AddArray(items, &RequestQuery::include_payload)
+      .AddArray(items, &RequestQuery::include_tokens)
+      .AddArray(items, &LookupItem::continues_group)
+      .Add(kMaxLookupBytes);
   ASSIGN_OR_RETURN(auto claims, CallBatchFunction(connection, "find_requests",
                                                   parameters, items.size()));
+  const auto is_refusal = [](const std::optional<Claim>& claim) {
+    return claim && claim->record.id.empty();
+  };
+  claims.erase(std::ranges::find_if(claims, is_refusal), claims.end());
   RETURN_IF_ERROR(ReadUsageFinality(connection, claims));
   return claims;
 }
@@ -474,7 +506,9 @@ absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
   const auto [start_time, end_time] = ClampPeriod(query.period);
   std::pair<int64_t, std::string> upper_bound(end_time, "");
   if (!query.after_id.empty()) {
-    const RequestQuery cursor_query{query.tenant_id, query.after_id};
+    const LookupItem cursor_query{{.tenant_id = query.tenant_id,
+                                   .id = query.after_id,
+                                   .include_tokens = false}};
     ASSIGN_OR_RETURN(const auto cursor,
                      FindRequests(connection, {&cursor_query, 1}));
     if (!cursor[0].has_value()) {
@@ -498,7 +532,7 @@ absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
       .Add(upper_bound.second)
       .Add(query.limit + 1);
   ASSIGN_OR_RETURN(const Result result,
-                   connection.Execute(kStatement, parameters));
+                   connection.ExecuteLocalRead(kStatement, parameters));
   RequestPage page{.has_more = result.GetRowCount() > query.limit};
   for (int index = 0; index < std::min(result.GetRowCount(), query.limit);
        ++index) {
@@ -508,43 +542,44 @@ absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
     page.requests.back().key_id = row.ReadString();
     page.requests.back().is_usage_final = row.ReadBool();
   }
+  // Its commit also shows that the page is replicated.
   ASSIGN_OR_RETURN(page.deleted_before, FindDeletionTime(connection, query));
   return page;
+}
+
+absl::StatusOr<std::vector<absl::StatusOr<PeriodUsage>>> ReadUsageBatch(
+    Connection& connection, std::span<const UsageQuery> queries) {
+  queries = queries.first(std::min(queries.size(), kMaxUsageBatchSize));
+  constexpr const char* kStatement = R"(
+    SELECT usage.*, get_adjustment_calls(tenant, period_start, period_end),
+           period_end <= (SELECT final_time FROM usage_detail),
+           is_bound_inexact(tenant, period_start), is_bound_inexact(tenant, period_end)
+    FROM unnest($1, $2, $3) WITH ORDINALITY
+           AS items (tenant, period_start, period_end, number),
+         get_usage(tenant, period_start, period_end) AS usage
+    ORDER BY number)";
+  using Query = const UsageQuery&;
+  Parameters parameters;
+  parameters.AddArray(queries, &UsageQuery::tenant_id)
+      .AddArray(queries,
+                [](Query query) { return ClampPeriod(query.period).first; })
+      .AddArray(queries,
+                [](Query query) { return ClampPeriod(query.period).second; });
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.Execute(kStatement, parameters));
+  std::vector<absl::StatusOr<PeriodUsage>> usages;
+  usages.reserve(queries.size());
+  for (int index = 0; index < result.GetRowCount(); ++index)
+    usages.push_back(ReadUsageRow(result.GetRow(index), queries[index].period));
+  return usages;
 }
 
 absl::StatusOr<PeriodUsage> ReadUsage(Connection& connection,
                                       TenantId tenant_id,
                                       const Period& period) {
-  constexpr const char* kStatement = R"(
-    SELECT *, get_adjustment_calls($1, $2, $3),
-           $3 <= (SELECT final_time FROM usage_detail),
-           is_bound_inexact($1, $2), is_bound_inexact($1, $3)
-    FROM get_usage($1, $2, $3))";
-  const auto [start_time, end_time] = ClampPeriod(period);
-  ASSIGN_OR_RETURN(
-      const Result result,
-      connection.Execute(
-          kStatement,
-          Parameters().Add(tenant_id).Add(start_time).Add(end_time)));
-  RowReader row = result.GetRow(0);
-  const PeriodUsage usage{{.requests = row.ReadInteger(),
-                           .prompt_tokens = row.ReadInteger(),
-                           .cached_tokens = row.ReadInteger(),
-                           .completion_tokens = row.ReadInteger(),
-                           .expert_calls = row.ReadInteger()},
-                          /*adjustment_expert_calls=*/row.ReadInteger(),
-                          /*is_final=*/row.ReadBool()};
-  if (!usage.is_final) return usage;
-  for (const auto& [name, bound] :
-       {std::pair("start_time", start_time), std::pair("end_time", end_time)}) {
-    if (!row.ReadBool()) continue;
-    return MakeParameterError(
-        name, fmt::format("{} of a final period must be a multiple of 900 (a "
-                          "quarter of an hour) "
-                          "once its usage by second is past retention; got {}",
-                          name, bound));
-  }
-  return usage;
+  const UsageQuery query{tenant_id, period};
+  ASSIGN_OR_RETURN(auto usages, ReadUsageBatch(connection, {&query, 1}));
+  return usages.at(0);
 }
 
 }  // namespace moeserve

@@ -39,6 +39,15 @@ struct CancelItem : RequestReference {
   bool can_supersede = false;  // From CancelPolicy.
 };
 
+struct LookupItem : RequestQuery {
+  bool continues_group = false;  // It shares a snapshot with the previous item.
+};
+
+struct UsageQuery {
+  TenantId tenant_id = 0;
+  Period period;
+};
+
 // One entry for each item of a batch; absent if its request was not found.
 using BatchResult = absl::StatusOr<std::vector<std::optional<Claim>>>;
 
@@ -87,13 +96,17 @@ BatchResult ReplayDeliveries(postgres::Connection& connection,
                              std::span<const SpoolRecord> items);
 BatchResult CancelRequests(postgres::Connection& connection,
                            std::span<const CancelItem> items);
+// Has entries only for a prefix of `items` if their content exceeds 1 MiB.
 BatchResult FindRequests(postgres::Connection& connection,
-                         std::span<const RequestQuery> items);
+                         std::span<const LookupItem> items);
 absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
     postgres::Connection& connection, std::span<const PrefixQuery> queries);
 
 absl::StatusOr<RequestPage> ReadRequestPage(postgres::Connection& connection,
                                             const RequestListQuery& query);
+// Answers up to the first 64 of `queries`.
+absl::StatusOr<std::vector<absl::StatusOr<PeriodUsage>>> ReadUsageBatch(
+    postgres::Connection& connection, std::span<const UsageQuery> queries);
 absl::StatusOr<PeriodUsage> ReadUsage(postgres::Connection& connection,
                                       TenantId tenant_id, const Period& period);
 

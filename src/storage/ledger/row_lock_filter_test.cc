@@ -44,7 +44,6 @@ TEST_F(RowLockTest, LockedRequestsDelayNoOtherWrite) {
   });
 
   const Ownership other = Accept(gateway);
-  CommitCheckpoint(gateway, other, 1);
   const Claim claim = TakeOver(gateway, other.request_id);
   EXPECT_THAT(Settle(gateway, other, 1, RequestStatus::kFailed),
               HasError(absl::StatusCode::kAborted, ""));

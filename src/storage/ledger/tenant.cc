@@ -13,6 +13,8 @@
 namespace moeserve {
 namespace {
 
+constexpr std::string_view kApiKeyPrefix = "sk-";
+constexpr size_t kApiKeyByteCount = 24;
 constexpr size_t kMaxNameLength = 64;
 constexpr size_t kKeyIdLength = 12;
 constexpr double kMinWeight = 1e-3;
@@ -94,7 +96,14 @@ absl::Status ValidateTenantState(const TenantUpdate& update,
                   absl::CHexEscape(update.state->substr(0, kMaxNameLength))));
 }
 
-std::string GenerateApiKey() { return "sk-" + GenerateRandomHex(24); }
+std::string GenerateApiKey() {
+  return std::string(kApiKeyPrefix) + GenerateRandomHex(kApiKeyByteCount);
+}
+
+bool HasApiKeyFormat(std::string_view text) {
+  return text.starts_with(kApiKeyPrefix) &&
+         text.size() == kApiKeyPrefix.size() + 2 * kApiKeyByteCount;
+}
 
 std::string GetApiKeyId(std::string_view api_key) {
   return ConvertKeyHashToId(ComputeSha256(api_key));

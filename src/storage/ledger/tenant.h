@@ -69,6 +69,8 @@ absl::Status ValidateTenantState(const TenantUpdate& update,
                                  const Tenant& tenant);
 
 std::string GenerateApiKey();
+// Returns false if GenerateApiKey() cannot return `text`.
+bool HasApiKeyFormat(std::string_view text);
 
 // Returns the first 12 hexadecimal digits of the key's SHA-256.
 std::string GetApiKeyId(std::string_view api_key);

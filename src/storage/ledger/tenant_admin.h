@@ -20,6 +20,11 @@ class TenantAdmin {
   // up, and kept during an outage.
   virtual std::shared_ptr<const TenantDirectory> tenants() const = 0;
 
+  // Runs `callback` once tenants() has every change that preceded this call, or
+  // with Unavailable.
+  virtual void WaitForCurrentTenants(
+      std::function<void(absl::Status)> callback) = 0;
+
   // Creates or updates a tenant; tenants() has the change when `callback` runs.
   // InvalidArgument as from ValidateTenantUpdate().
   virtual void PutTenant(TenantUpdate update,

@@ -1,6 +1,7 @@
 #ifndef MOESERVE_STORAGE_LEDGER_TENANT_WATCHER_H_
 #define MOESERVE_STORAGE_LEDGER_TENANT_WATCHER_H_
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -12,6 +13,7 @@
 #include "storage/ledger/ledger_connector.h"
 #include "storage/ledger/owner_channel.h"
 #include "storage/ledger/tenant_store.h"
+#include "storage/postgres/commit_pacer.h"
 #include "storage/postgres/worker.h"
 
 namespace moeserve {
@@ -76,6 +78,7 @@ class TenantWatcher {
   }
 
   // As in Ledger.
+  void WaitForCurrentTenants(std::function<void(absl::Status)> callback);
   int64_t GetClockSkewSeconds() const;
 
   // Of all clusters on this ledger, or 0 if it is unknown.
@@ -84,6 +87,14 @@ class TenantWatcher {
   }
 
  private:
+  struct Waiter {
+    TimePoint start_time;
+    std::function<void(absl::Status)> callback;
+  };
+
+  void RefreshForWaiters();
+  // Passes `status` to the waiters that started until `time`.
+  void FinishWaiters(TimePoint time, const absl::Status& status);
   void Refresh(std::function<void()> on_done);
   void Poll();
   void RelayPoll();
@@ -97,6 +108,9 @@ class TenantWatcher {
   bool is_polling_ = false;
   bool is_relaying_ = false;
   int64_t relayed_snapshot_count_ = 0;
+  std::deque<Waiter> waiters_;
+  bool is_refreshing_for_waiters_ = false;
+  postgres::CommitPacer waiter_pacer_;
   postgres::Worker worker_;
   postgres::Worker write_worker_;  // Keeps lock waits from delaying the polls.
   PeriodicTimer timer_;

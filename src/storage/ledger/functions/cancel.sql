@@ -52,7 +52,7 @@ BEGIN
         PERFORM end_without_owner(stream);
       END IF;
     END IF;
-    result := get_request(item.number, item.id, true, false);
+    result := get_request(item.number, item.id, false, false);
     CONTINUE WHEN result.id IS NULL;  -- Undone before the lock was granted.
     IF result.status = 'cancelled' AND NOT item.can_supersede THEN
       -- A stall that is too short to count as an outage ages a lease by 4 s.

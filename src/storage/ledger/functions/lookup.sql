@@ -86,23 +86,35 @@ BEGIN
     content);
 END $$;
 
+-- Once the results have `byte_limit` bytes of content, returns a refusal for the
+-- next item that continues no group, and reads no further one.
 CREATE OR REPLACE FUNCTION find_requests(
   tenant_ids bigint[], ids text[], idempotency_hashes bytea[],
-  with_payloads boolean[])
+  with_payloads boolean[], with_tokens boolean[] DEFAULT NULL,
+  group_flags boolean[] DEFAULT NULL, byte_limit bigint DEFAULT NULL)
 RETURNS SETOF request_result LANGUAGE plpgsql STABLE AS $$
 DECLARE
   item record;
+  byte_count bigint := 0;
   result request_result;
 BEGIN
   FOR item IN
-    SELECT * FROM unnest(tenant_ids, ids, idempotency_hashes, with_payloads)
-      WITH ORDINALITY AS items (tenant_id, id, hash, with_payload, number)
+    SELECT * FROM unnest(tenant_ids, ids, idempotency_hashes, with_payloads, with_tokens,
+                         group_flags) WITH ORDINALITY
+      AS items (tenant_id, id, hash, with_payload, needs_tokens, continues_group, number)
   LOOP
+    IF byte_count >= byte_limit AND NOT item.continues_group THEN
+      RETURN NEXT build_refusal(item.number, 'byte_limit');
+      RETURN;
+    END IF;
     IF item.hash IS NOT NULL THEN
       SELECT id INTO item.id FROM requests
         WHERE tenant_id = item.tenant_id AND idempotency_hash = item.hash;
     END IF;
-    result := get_request(item.number, item.id, true, item.with_payload);
+    result := get_request(item.number, item.id, item.needs_tokens IS NOT FALSE,
+                          item.with_payload);
+    byte_count := byte_count + coalesce(length(result.tokens), 0)
+                  + coalesce(length(result.payload), 0);
     IF result.tenant_id = item.tenant_id THEN RETURN NEXT result; END IF;
   END LOOP;
 END $$;

@@ -26,9 +26,10 @@ BEGIN
              AND first_prompt.idempotency_hash = items.hash) AS request
     GROUP BY request.id ORDER BY request.id
   LOOP
-    -- The oldest `ended_at` limits archiving, so it moves too.
+    -- The oldest `ended_at` limits archiving, so it moves too. The holder of
+    -- a lock would delay all lookups, and the client's next attempt repeats the item.
     UPDATE streams SET retry_at = now() + refused.delay_seconds * interval '1 s',
         ended_at = CASE WHEN ended_at IS NOT NULL THEN now() END
-      WHERE id = refused.id;
+      WHERE id = (SELECT id FROM streams WHERE id = refused.id FOR UPDATE SKIP LOCKED);
   END LOOP;
 END $$;

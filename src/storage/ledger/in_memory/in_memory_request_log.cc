@@ -256,7 +256,9 @@ void InMemoryRequestLog::WriteTenants(std::function<Value(Store&)> transaction,
       Channel::kTenants,
       std::bind_front(std::move(transaction), std::ref(store_)),
       [this, callback = std::move(callback)](absl::StatusOr<Value> result) {
-        RefreshTenants(std::bind_front(callback, std::move(result)));
+        WaitForCurrentTenants(
+            [callback, result = std::move(result)](
+                const absl::Status& /*status*/) { callback(result); });
       });
 }
 
@@ -307,19 +309,20 @@ void InMemoryRequestLog::ListApiKeys(
   PostError(std::move(callback), MakeUnimplementedError());
 }
 
-void InMemoryRequestLog::RefreshTenants(std::function<void()> on_done) {
+void InMemoryRequestLog::WaitForCurrentTenants(
+    std::function<void(absl::Status)> callback) {
   using Directory = std::shared_ptr<const TenantDirectory>;
   client_.Call<Directory>(
       Channel::kTenants,
       [&store = store_] { return store.tenants().directory(); },
-      [this, on_done = std::move(on_done)](
+      [this, callback = std::move(callback)](
           const absl::StatusOr<Directory>& directory) {
         if (directory.ok() &&
             std::exchange(tenants_, *directory) != *directory &&
             listener_.on_tenants_changed) {
           listener_.on_tenants_changed();
         }
-        on_done();
+        callback(directory.status());
       });
 }
 
@@ -378,7 +381,9 @@ void InMemoryRequestLog::Tick() {
   if (now >= poll_time_) PollNotices();
   if (now >= refresh_time_) {
     refresh_time_ = TimePoint::max();
-    RefreshTenants([this, now] { refresh_time_ = now + kRefreshInterval; });
+    WaitForCurrentTenants([this, now](const absl::Status& /*status*/) {
+      refresh_time_ = now + kRefreshInterval;
+    });
   }
   ownerships_.Tick();
 }

@@ -78,6 +78,8 @@ class InMemoryRequestLog final : public Ledger {
   std::shared_ptr<const TenantDirectory> tenants() const override {
     return tenants_;
   }
+  void WaitForCurrentTenants(
+      std::function<void(absl::Status)> callback) override;
   void PutTenant(TenantUpdate update,
                  Callback<PutTenantResult> callback) override;
   void DeleteTenant(const std::string& name,
@@ -117,7 +119,6 @@ class InMemoryRequestLog final : public Ledger {
   template <typename Value>
   void WriteTenants(std::function<Value(Store&)> transaction,
                     Callback<Value> callback);
-  void RefreshTenants(std::function<void()> on_done);
   void PollNotices();
   void RunMaintenance();
   void Tick();

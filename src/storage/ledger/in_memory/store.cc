@@ -307,6 +307,7 @@ absl::StatusOr<RequestRecord> Store::CancelRequest(
       EndWithoutOwner(*row);
   }
   RequestRecord record = MakeRecord(*row, /*include_payload=*/false);
+  record.tokens.clear();
   record.is_usage_final = IsUsageFinal(*row);
   if (row->status == RequestStatus::kCancelled && !can_supersede) {
     record.is_cancel_requested =
@@ -322,6 +323,7 @@ absl::StatusOr<RequestRecord> Store::FindRequest(const RequestQuery& query) {
   const RequestRow* row = FindRow(query);
   if (row == nullptr) return MakeNotFoundError();
   RequestRecord record = MakeRecord(*row, query.include_payload);
+  if (!query.include_tokens) record.tokens.clear();
   record.is_usage_final = IsUsageFinal(*row);
   return record;
 }

@@ -46,3 +46,4 @@ DROP FUNCTION IF EXISTS accept_requests;
 -- One row: the sum of payload_totals.
 CREATE TABLE payload_sum AS
   SELECT coalesce(sum(byte_count), 0)::bigint AS byte_count FROM payload_totals;
+DROP FUNCTION IF EXISTS find_requests;
