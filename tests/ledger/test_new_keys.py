@@ -3,9 +3,10 @@
 import json
 
 from harness.client import Client
+from harness.ledger import get_ledger
 from harness.ledger_proxy import run_gateway_behind_proxy
-from harness.load import SHORT_BODY, kill_processes, wait_for_status
-from harness.program import run_moeserve
+from harness.load import SHORT_BODY, kill_processes, wait_for_health, wait_for_status
+from harness.program import run_moeserve, wait_until
 
 
 def test_isolated_gateway_refuses_a_new_key_with_a_retryable_error(start_cluster):
@@ -29,7 +30,8 @@ def test_new_tenant_and_its_key_work_on_another_gateway_at_once(start_cluster):
     admins = [Client(url, cluster.make_admin_client().api_key) for url in urls]
 
     for index in range(10):
-        api_key = admins[0].request("PUT", f"/admin/tenants/a{index}", {}).parse_json(201)["api_key"]
+        response = admins[0].request("PUT", f"/admin/tenants/a{index}", {})
+        api_key = response.parse_json(201)["api_key"]
         assert Client(urls[1], api_key).request("GET", "/v1/usage").status == 200
         assert admins[0].request("PUT", f"/admin/tenants/b{index}", {}).status == 201
         assert admins[1].request("GET", f"/admin/tenants/b{index}").status == 200
@@ -40,7 +42,13 @@ def test_new_tenant_and_its_key_work_on_another_gateway_at_once(start_cluster):
 
 def test_ledger_without_tenants_refuses_a_key_with_a_retryable_error(start_cluster):
     """As the empty replacement of a lost ledger is, until its restore."""
-    cluster = start_cluster(tenants=0)
-    client = Client(cluster.read_description()["gateways"][0], "sk-" + "0" * 48)
+    cluster = start_cluster()
+    client = cluster.make_client()
+    get_ledger(cluster).run_sql("DELETE FROM api_keys; DELETE FROM tenants")
+    [pid] = cluster.get_pids("gateway")
 
-    assert client.complete(SHORT_BODY).parse_json(503)["error"]["retryable"]
+    kill_processes([pid])
+    wait_until(lambda: cluster.get_pids("gateway") != [pid], "the restart")
+    wait_for_health(client)
+
+    assert "no tenants" in client.complete(SHORT_BODY).parse_json(503)["error"]["message"]
