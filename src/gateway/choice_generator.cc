@@ -87,6 +87,9 @@ void ChoiceGenerator::StartChoice(Choice& choice) {
   task.request_id = MakeChoiceId(task.request_id, &choice - choices_.data());
   if (choice.request) task.request = &*choice.request;
   task.known_tokens = std::move(choice.known_tokens);
+  task.billed_token_count = std::ranges::count(
+      std::span(choice_indices_).first(task_.billed_token_count),
+      &choice - choices_.data());
   if (first_choice_ == nullptr) {
     first_choice_ = &choice;
   } else if (task.known_tokens.empty()) {

@@ -135,6 +135,7 @@ void TokenSource::StartGeneration(wire::StartReason reason) {
           .tenant_weight = tenant_weight_,
           .request = &content_.generation,
           .known_tokens = tokens_,
+          .billed_token_count = static_cast<int>(recorded_token_count_),
           .reason = reason,
           .client_token_count = start_position_,
           .is_tenant_flooding =

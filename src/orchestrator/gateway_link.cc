@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/status_macros.h"
+#include "model/grammar/grammar.h"
 #include "protocol/session/conversion.h"
 
 namespace moeserve {
@@ -20,9 +21,9 @@ constexpr Duration kReportDelayWithoutSessions = std::chrono::milliseconds(250);
 // Under 2 MiB with 20 logprobs each. A reattached session sends all that it
 // has.
 constexpr int kMaxTokensPerFrame = 2048;
-// Recoveries are refused above it, and so arrive no faster than the gateway
-// reads their tokens. ConnectionOptions::max_queued_bytes would close the link.
-constexpr size_t kMaxRecoveryBacklogBytes = size_t{32} << 20;
+constexpr int kMaxSessionReportsPerFrame = 16384;
+// The progress of a shorter wait is not reported.
+constexpr Duration kMinReportedWaitTime = std::chrono::seconds(1);
 
 // Gateways validate requests; this only protects the orchestrator's memory.
 absl::Status ValidateRequest(const SequenceRequest& request,
@@ -81,9 +82,28 @@ absl::Status GatewayLink::HandleFrame(const Frame& frame) {
           session->second->sequence(), command.publish().output_token_count());
     } else if (command.has_close()) {
       CloseSession(command.close());
+    } else if (command.has_set_grammar()) {
+      SetGrammar(command.set_grammar());
     }
   }
   return absl::OkStatus();
+}
+
+void GatewayLink::SetGrammar(const wire::SetGrammar& command) {
+  if (command.grammar().empty()) {
+    grammars_.erase(command.grammar_id());
+  } else {
+    grammars_[command.grammar_id()] = Grammar::Parse(command.grammar());
+  }
+}
+
+absl::StatusOr<std::shared_ptr<const Grammar>> GatewayLink::FindGrammar(
+    uint64_t grammar_id) const {
+  if (grammar_id == 0) return nullptr;
+  const auto entry = grammars_.find(grammar_id);
+  if (entry != grammars_.end()) return entry->second;
+  return absl::InvalidArgumentError(
+      fmt::format("grammar_id {} is unknown", grammar_id));
 }
 
 void GatewayLink::CloseSession(const wire::CloseSession& close) {
@@ -123,6 +143,20 @@ void GatewayLink::SendReportIfDue(TimePoint now) {
   if (now >= last_send_time_ + delay) GetPendingEvents();
 }
 
+void GatewayLink::ReportProgress(TimePoint min_arrival_time, TimePoint now) {
+  std::erase_if(starting_session_ids_, [&](uint64_t session_id) {
+    const auto entry = sessions_.find(session_id);
+    if (entry == sessions_.end() || !entry->second->has_sequence()) return true;
+    const Sequence& sequence = entry->second->sequence();
+    if (sequence.state > Sequence::State::kPrefilling) return true;
+    if (sequence.arrival_time >= min_arrival_time &&
+        now >= sequence.arrival_time + kMinReportedWaitTime) {
+      pending_events_.add_advanced_session_ids(session_id);
+    }
+    return false;
+  });
+}
+
 void GatewayLink::SetDraining(bool is_draining) {
   if (std::exchange(is_draining_, is_draining) != is_draining)
     GetPendingEvents();
@@ -144,6 +178,8 @@ void GatewayLink::SendDetachedRequestIds(
   for (const std::string& request_id : request_ids) {
     const Session& session =
         dependencies_.detached_sessions.GetSession(request_id);
+    if (pending_events_.detached_sessions_size() == kMaxSessionReportsPerFrame)
+      SendPendingEvents();
     wire::SessionEvents& events = GetPendingEvents();
     wire::DetachedSession& report = *events.add_detached_sessions();
     report.set_request_id(request_id);
@@ -161,6 +197,7 @@ void GatewayLink::StartSession(const wire::StartSession& start) {
   // Attach() can call HandleFailure(), which removes the entry.
   const auto entry =
       sessions_.emplace(start.session_id(), *std::move(session)).first;
+  starting_session_ids_.push_back(start.session_id());
   entry->second->Attach(start.known_tokens_size(),
                         MakeReceiver(start.session_id()));
 }
@@ -196,18 +233,20 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
     return absl::InvalidArgumentError(
         fmt::format("session_id {} is in use", start.session_id()));
   }
-  if (start.reason() != wire::START_REASON_NEW &&
-      connection_->GetQueuedByteCount() > kMaxRecoveryBacklogBytes) {
+  // Recoveries then arrive no faster than the gateway reads their tokens.
+  if (start.reason() != wire::START_REASON_NEW && connection_->IsBacklogged()) {
     return absl::UnavailableError("the gateway has too many unread tokens");
   }
+  ASSIGN_OR_RETURN(auto grammar, FindGrammar(start.grammar_id()));
   ASSIGN_OR_RETURN(GenerationRequest generation,
-                   ConvertFromWire(start.request()));
+                   ConvertFromWire(start.request(), std::move(grammar)));
   SequenceRequest request{
       .tenant = start.tenant_id(),
       .tenant_weight = start.tenant_weight(),
       .generation = std::move(generation),
       .known_tokens = {start.known_tokens().begin(),
                        start.known_tokens().end()},
+      .billed_token_count = start.billed_token_count(),
       .reason = start.reason(),
       .has_alternative = start.has_alternative(),
       .is_cluster_overloaded = start.is_cluster_overloaded(),

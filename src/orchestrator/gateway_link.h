@@ -55,6 +55,10 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   // session nor a queued report. Call it every 100 ms.
   void SendReportIfDue(TimePoint now);
 
+  // Adds the sessions without a token that arrived at `min_arrival_time` or
+  // later to the next message's `advanced_session_ids`.
+  void ReportProgress(TimePoint min_arrival_time, TimePoint now);
+
   // Tells the gateway of a change. Sessions are refused while it is true.
   void SetDraining(bool is_draining);
 
@@ -70,6 +74,9 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
       const wire::StartSession& start);
   void StartSession(const wire::StartSession& start);
   void CloseSession(const wire::CloseSession& close);
+  void SetGrammar(const wire::SetGrammar& command);
+  absl::StatusOr<std::shared_ptr<const Grammar>> FindGrammar(
+      uint64_t grammar_id) const;
   void SendRefusal(uint64_t session_id, const std::string& request_id,
                    const absl::Status& reason);
   void HandleFailure(uint64_t session_id, const absl::Status& status);
@@ -85,6 +92,9 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   const std::shared_ptr<Connection> connection_;
   // Unlike an Abseil map, it iterates in the same order in every run.
   std::unordered_map<uint64_t, std::unique_ptr<Session>> sessions_;
+  std::vector<uint64_t> starting_session_ids_;  // All that may lack a token.
+  std::unordered_map<uint64_t, absl::StatusOr<std::shared_ptr<const Grammar>>>
+      grammars_;  // By id.
   wire::SessionEvents pending_events_;
   TimePoint last_send_time_ = TimePoint::min();
   // When the last report, and the last that was sent, were queued.

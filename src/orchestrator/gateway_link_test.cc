@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/status_testing.h"
+#include "model/grammar/grammar_testing.h"
 #include "model/model_testing.h"
 #include "net/rpc/fake_connection_testing.h"
 #include "orchestrator/execution/local_expert_client_testing.h"
@@ -29,7 +30,7 @@ class GatewayLinkTest : public testing::Test {
   const ReferenceModel model_ = *ReferenceModel::Load(GetTinyModelDirectory());
   const Tokenizer tokenizer_ = *Tokenizer::Load(GetTinyModelDirectory());
   KvCache kv_cache_{
-      *KvPagePool::Create(model_.decoder->GetKvPageShape(), 16 << 20), 0};
+      *KvPagePool::Create(model_.decoder->GetKvPageShape(), 16 << 20), 8 << 20};
   LocalExpertClient experts_{model_};
   TaskPool task_pool_{1, "test"};
   Scheduler scheduler_{event_loop_, *model_.decoder, kv_cache_,
@@ -271,6 +272,111 @@ TEST_F(GatewayLinkTest, ReattachesInBoundedFramesAsFastAsTheGatewayReads) {
   EXPECT_EQ(token_count, 2 * kTokenCount);
   EXPECT_THAT(detached_sessions_.ListRequestIds(),
               testing::ElementsAre("third"));
+}
+
+class ConnectedGatewayLinkTest : public GatewayLinkTest {
+ protected:
+  wire::StartSession& AddStart(const GenerationRequest& request) {
+    wire::StartSession& start = *commands_.add_commands()->mutable_start();
+    start.set_session_id(++last_session_id_);
+    start.set_tenant_weight(1);
+    start.set_reason(wire::START_REASON_RECOVERY);
+    *start.mutable_request() =
+        ConvertToWire(request, GrammarEncoding::kOmitted);
+    return start;
+  }
+
+  void SendCommands() {
+    ASSERT_OK(
+        link_->HandleFrame({MessageType::kSessionCommands,
+                            SerializeMessage(std::exchange(commands_, {}))}));
+  }
+
+  // Returns all events so far.
+  const wire::SessionEvents& ReadEvents() {
+    for (const auto& events : connection_->TakeMessages<wire::SessionEvents>())
+      events_.MergeFrom(events);
+    return events_;
+  }
+
+  const std::shared_ptr<FakeConnection> connection_ =
+      std::make_shared<FakeConnection>();
+  const std::shared_ptr<GatewayLink> link_ = std::make_shared<GatewayLink>(
+      GatewayLink::Dependencies{event_loop_, model_.config(), tokenizer_,
+                                scheduler_, detached_sessions_,
+                                [] { return wire::OrchestratorLoad(); },
+                                [](const ExpertSignature& /*counts*/) {}},
+      connection_);
+  wire::SessionCommands commands_;
+  wire::SessionEvents events_;
+  uint64_t last_session_id_ = 0;
+};
+
+TEST_F(ConnectedGatewayLinkTest,
+       SessionUsesAStoredGrammarAndNeverRunsWithoutIt) {
+  const GenerationRequest request{
+      .prompt = {1},
+      .max_tokens = 1,
+      .grammar = CompileTestSchema(R"({"const": 7})").value()};
+  wire::SetGrammar& command = *commands_.add_commands()->mutable_set_grammar();
+  command.set_grammar_id(5);
+  command.set_grammar(request.grammar->bytes());
+  AddStart(request).set_grammar_id(5);
+  AddStart(request);  // As a node without `grammar_id` reads it.
+  commands_.add_commands()->mutable_set_grammar()->set_grammar_id(5);
+  AddStart(request).set_grammar_id(5);
+
+  SendCommands();
+
+  RunUntil([&] { return ReadEvents().tokens_size() == 1; });
+  EXPECT_EQ(tokenizer_.Decode(std::vector{events_.tokens(0).token()}), "7");
+  EXPECT_EQ(events_.refused_size(), 2);
+}
+
+TEST_F(ConnectedGatewayLinkTest,
+       ClosedReplayLeavesOnlyItsBilledPositionsInTheCache) {
+  constexpr int kPromptLength = 3000;
+  for (const int billed_count : {0, 1}) {
+    wire::StartSession& start =
+        AddStart({.prompt = std::vector<TokenId>(kPromptLength, 900),
+                  .max_tokens = 500,
+                  .ignore_eos = true});
+    start.mutable_known_tokens()->Resize(400, 901);
+    start.set_billed_token_count(billed_count);
+    SendCommands();
+    RunUntil([&] {
+      return kv_cache_.CountCachedPages() > 0 || ReadEvents().tokens_size() > 0;
+    });
+    EXPECT_EQ(kv_cache_.CountCachedPages() > 0, billed_count > 0);
+    EXPECT_EQ(events_.tokens().empty(), billed_count > 0);
+    RunUntil([&] { return ReadEvents().tokens_size() > 0; });
+    commands_.add_commands()->mutable_close()->set_session_id(last_session_id_);
+    SendCommands();
+    event_loop_.poll();
+    ReadEvents();
+    events_.Clear();
+  }
+
+  EXPECT_EQ(kv_cache_.CountCachedPages(), kPromptLength / kKvPagePositionCount);
+}
+
+TEST_F(ConnectedGatewayLinkTest, ReportsProgressOnlyAfterAPassOverAPrompt) {
+  const GenerationRequest request{.prompt = std::vector<TokenId>(4000, 900),
+                                  .max_tokens = 1};
+  for (int index = 0; index < 2; ++index) AddStart(request).set_wait_seconds(5);
+  SendCommands();
+  TimePoint min_arrival_time = scheduler_.TakeMinAdvancedArrivalTime();
+  link_->ReportProgress(min_arrival_time, Clock::now());
+
+  RunUntil([&] {
+    min_arrival_time = scheduler_.TakeMinAdvancedArrivalTime();
+    return min_arrival_time != TimePoint::max();
+  });
+  EXPECT_THAT(ReadEvents().advanced_session_ids(), testing::IsEmpty());
+  link_->ReportProgress(min_arrival_time, Clock::now());
+
+  RunUntil([&] { return ReadEvents().tokens_size() == 2; });
+  EXPECT_THAT(events_.advanced_session_ids(), testing::ElementsAre(1, 2));
 }
 
 }  // namespace

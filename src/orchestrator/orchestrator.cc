@@ -21,6 +21,7 @@ namespace moeserve {
 namespace {
 
 constexpr auto kLoadReportInterval = std::chrono::milliseconds(100);
+constexpr auto kProgressReportInterval = std::chrono::milliseconds(500);
 // Sessions that remain after this time fail over as if the process had crashed.
 constexpr auto kDrainTimeout = std::chrono::seconds(20);
 
@@ -268,7 +269,16 @@ void Orchestrator::ReportPageChanges(const GatewayLink* token_link,
   }
 }
 
+void Orchestrator::ReportProgress() {
+  const TimePoint now = Clock::now();
+  if (now < progress_report_time_ + kProgressReportInterval) return;
+  progress_report_time_ = now;
+  const TimePoint min_arrival_time = scheduler_.TakeMinAdvancedArrivalTime();
+  for (const auto& link : links_) link->ReportProgress(min_arrival_time, now);
+}
+
 void Orchestrator::ReportLoad() {
+  ReportProgress();
   detached_sessions_.RemoveExpired(Clock::now());
   spool_replicas_.HandOffOrphans();
   if (agent_ && !agent_->is_cordoned()) is_admitting_ = true;

@@ -61,6 +61,7 @@ class Orchestrator {
   void ReportPageChanges(const GatewayLink* token_link,
                          TimePoint required_time);
   void ReportDetachedSessions(const std::vector<std::string>& request_ids);
+  void ReportProgress();
   void ReportLoad();
 
   NodeRuntime& runtime_;
@@ -84,6 +85,7 @@ class Orchestrator {
   std::unique_ptr<RpcServer> server_;
   std::optional<ClusterAgent> agent_;
   PeriodicTimer load_timer_;
+  TimePoint progress_report_time_;
   std::string last_load_;
   double full_fraction_ = 0;
   ExpertSignature expert_profile_{};

@@ -1,1 +1,2 @@
-add_module(session_client DEPENDS cluster session_rpc)
+add_module(session_client DEPENDS cluster session_rpc
+           TEST_DEPENDS grammar_testing)

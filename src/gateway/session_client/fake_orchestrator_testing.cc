@@ -66,6 +66,12 @@ void FakeOrchestrator::SendDetachedSession(const std::string& request_id,
   for (Connection* connection : connections_) SendEvents(*connection, events);
 }
 
+void FakeOrchestrator::ReportProgress() {
+  wire::SessionEvents events;
+  events.add_advanced_session_ids(starts.back().session_id());
+  for (Connection* connection : connections_) SendEvents(*connection, events);
+}
+
 void FakeOrchestrator::CloseConnections() {
   for (Connection* connection : connections_) {
     connection->Close(absl::DataLossError("damaged frame"));
@@ -104,6 +110,8 @@ absl::Status FakeOrchestrator::HandleFrame(Connection& connection,
     if (command.has_close()) {
       sessions_.erase({&connection, command.close().session_id()});
     }
+    if (command.has_set_grammar())
+      grammar_commands.push_back(command.set_grammar().grammar());
     if (!command.has_start()) continue;
     const wire::StartSession& start = starts.emplace_back(command.start());
     events.set_received_session_id(start.session_id());

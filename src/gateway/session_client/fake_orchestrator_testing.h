@@ -32,6 +32,7 @@ class FakeOrchestrator {
   void SetPrefillDelay(double seconds);
   void SetFreePositionCount(int position_count);
   void SendDetachedSession(const std::string& request_id, int token_count);
+  void ReportProgress();  // Of the last session that was started.
   void CloseConnections();
   void FailSessions(const std::string& reason);
   void PreemptSessions();
@@ -48,6 +49,7 @@ class FakeOrchestrator {
   int cached_token_count = 0;
   int position_error = 0;  // Added to the position of every token.
   std::vector<wire::StartSession> starts;
+  std::vector<std::string> grammar_commands;  // The bytes of each SetGrammar.
   std::vector<int> published_output_counts;
 
  private:

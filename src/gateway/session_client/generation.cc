@@ -142,9 +142,11 @@ wire::StartSession Generation::MakeStartCommand() const {
   command.set_tenant_id(task_.tenant_id);
   command.set_tenant_weight(task_.tenant_weight);
   command.set_tenant_stream_fraction(pool_.GetStreamFraction(task_.tenant_id));
-  *command.mutable_request() = ConvertToWire(*task_.request);
+  *command.mutable_request() =
+      ConvertToWire(*task_.request, GrammarEncoding::kOmitted);
   command.mutable_known_tokens()->Add(task_.known_tokens.begin(),
                                       task_.known_tokens.end());
+  command.set_billed_token_count(task_.billed_token_count);
   command.set_reason(task_.reason);
   if (is_new()) command.set_fork_count(task_.fork_count);
   command.set_wait_seconds(ToSeconds(Clock::now() - last_token_time_));
@@ -221,7 +223,8 @@ void Generation::StartSession() {
   tried_addresses_.push_back(link_->address());
   command.set_has_alternative(tried_addresses_.size() < kMaxAttemptCount &&
                               pool_.HasCapacity(tried_addresses_));
-  session_id_ = link_->StartSession(std::move(command), routing_request, *this);
+  session_id_ = link_->StartSession(std::move(command), task_.request->grammar,
+                                    routing_request, *this);
   // The orchestrator limits the wait of a new request, except within an array.
   if (is_new()) return ScheduleStallCheck();
   replay_start_time_ = Clock::now();
@@ -310,7 +313,7 @@ void Generation::StartMigration(StreamPace::Risk risk) {
   command.set_unpaced_token_count(task_.known_tokens.size() +
                                   kUnpacedMigrationTokenCount);
   migration_.emplace(
-      *link, std::move(command), request,
+      *link, std::move(command), task_.request->grammar, request,
       is_urgent ? SessionMoveCause::kVerySlow : SessionMoveCause::kSlow,
       std::bind_front(&Generation::HandleMigrationToken, this));
 }
@@ -462,6 +465,14 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
   return absl::OkStatus();
 }
 
+void Generation::HandleProgress() {
+  const TimePoint now = Clock::now();
+  stall_deadline_ = now + options_.stall_timeout;
+  recovery_deadline_ =
+      std::max(recovery_deadline_, now + options_.recovery_timeout);
+  if (task_.group.generated_token_count) ++*task_.group.generated_token_count;
+}
+
 void Generation::HandleRefusal(const std::string& reason) {
   refusal_reason_ = reason;
   ReplaceSession(SessionMoveCause::kPreemption);
@@ -597,6 +608,7 @@ void Generation::ScheduleRecoveryCheck(size_t token_count) {
   const Duration delay =
       std::min(kMemoryCheckInterval, GetRecoveryDeadline() - Clock::now());
   Schedule(delay, [this, token_count] {
+    if (link_->IsStartQueued(session_id_)) HandleProgress();
     // The wait queue for KV memory serves every replay in turn.
     if (link_->LacksMemory(GetReplayTokenCount())) {
       recovery_deadline_ =

@@ -21,7 +21,7 @@ struct GenerationOptions {
   int vocabulary_size = 0;
   // For an orchestrator to admit a new request, or to take over an old one.
   Duration recovery_timeout = std::chrono::seconds(20);
-  // Without a token from an orchestrator that is connected.
+  // Without a token or a report of progress from a connected orchestrator.
   Duration stall_timeout = std::chrono::seconds(120);
   StreamEvents* events = nullptr;  // Optional.
 };
@@ -30,7 +30,8 @@ struct GenerationOptions {
 struct PromptGroup {
   uint64_t id = 0;
   int token_count = 0;
-  // Shared by the prompts' generations. Null without a group.
+  // Shared by the prompts' generations, and null without a group. A report of
+  // progress counts as a token.
   std::shared_ptr<size_t> generated_token_count;
 };
 
@@ -70,6 +71,7 @@ class Generation : private SessionObserver {
     const GenerationRequest* request = nullptr;  // Outlives the generation.
     // Output tokens that need not be generated. Without the last token.
     std::vector<TokenId> known_tokens;
+    int billed_token_count = 0;  // As in wire::StartSession.
     wire::StartReason reason = wire::START_REASON_NEW;  // Not a migration.
     // The client already has this many tokens, which may exceed the known ones.
     int client_token_count = 0;
@@ -151,6 +153,7 @@ class Generation : private SessionObserver {
 
   void HandleAdmission(int cached_token_count) override;
   absl::Status HandleToken(const wire::GeneratedToken& token) override;
+  void HandleProgress() override;
   void HandleRefusal(const std::string& reason) override;
   void HandleFailure(const std::string& reason) override;
   void HandleLoss() override;

@@ -718,7 +718,7 @@ TEST_F(MigrationTest, EndsOnlyIfItDecodesWithoutGaining) {
   wire::StartSession command;
   command.mutable_request()->set_max_tokens(1000);
   int token_count = 0;
-  Migration migration(link, command, {}, SessionMoveCause::kSlow,
+  Migration migration(link, command, nullptr, {}, SessionMoveCause::kSlow,
                       [&](const auto& /*token*/) {
                         ++token_count;
                         return absl::OkStatus();
@@ -888,6 +888,31 @@ TEST_F(GenerationTest, AdmissionsWithoutTokensDoNotRestartTheStallTimeout) {
 
   EXPECT_THAT(failure_, HasError(kUnavailable, "stall timeout"));
 }
+
+class ProgressTest : public GenerationTest,
+                     public testing::WithParamInterface<bool> {};
+
+TEST_P(ProgressTest, SessionWithoutATokenFailsOnlyOnceItsProgressEnds) {
+  options_.stall_timeout = options_.recovery_timeout = std::chrono::seconds(2);
+  first_->SetTokenLimit(0);
+  first_->is_queueing = GetParam();
+  generation_.emplace(fleet_.pool(), options_,
+                      Generation::Task{.request = &request_,
+                                       .reason = wire::START_REASON_RECOVERY},
+                      static_cast<Generation::Observer&>(*this));
+  ASSERT_TRUE(RunUntil(event_loop_, [&] { return !first_->starts.empty(); }));
+
+  const TimePoint end_time = Clock::now() + options_.stall_timeout * 3 / 2;
+  while (Clock::now() < end_time) {
+    first_->ReportProgress();
+    event_loop_.run_for(std::chrono::milliseconds(50));
+  }
+
+  EXPECT_OK(failure_);
+  EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "timeout"));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsQueued, ProgressTest, testing::Bool());
 
 class ArrayGenerationTest : public GenerationTest,
                             public testing::WithParamInterface<bool> {};

@@ -13,14 +13,15 @@ constexpr int kMaxTakeoverLag = 20;
 }  // namespace
 
 Migration::Migration(OrchestratorLink& link, wire::StartSession command,
+                     std::shared_ptr<const Grammar> grammar,
                      const RoutingRequest& request, SessionMoveCause cause,
-
                      TokenHandler on_token)
     : link_(&link),
       cause_(cause),
       has_prefix_source_(!command.prefix_source().empty()),
       start_token_count_(command.known_tokens_size()),
-      session_id_(link.StartSession(std::move(command), request, *this)),
+      session_id_(link.StartSession(std::move(command), std::move(grammar),
+                                    request, *this)),
       on_token_(std::move(on_token)) {}
 
 Migration::Migration(OrchestratorLink& link, uint64_t session_id,

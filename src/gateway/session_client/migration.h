@@ -22,6 +22,7 @@ class Migration : private SessionObserver {
   using TokenHandler = std::function<absl::Status(const wire::GeneratedToken&)>;
 
   Migration(OrchestratorLink& link, wire::StartSession command,
+            std::shared_ptr<const Grammar> grammar,
             const RoutingRequest& request, SessionMoveCause cause,
             TokenHandler on_token);
   // Takes over a stalled session.

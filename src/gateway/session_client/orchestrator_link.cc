@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/status_macros.h"
+#include "model/grammar/grammar.h"
 #include "protocol/session/limits.h"
 
 namespace moeserve {
@@ -16,7 +17,10 @@ namespace {
 
 // A frame is sent once it reaches either, far below kMaxFramePayloadSize.
 constexpr int kMaxCommandsPerFrame = 128;
-constexpr size_t kMaxStartBytesPerFrame = size_t{4} << 20;
+constexpr size_t kMaxStartBytesPerFrame = size_t{256} << 10;
+// Bounds the unacknowledged starts, and so the delay of any other message and
+// the work of one turn of the orchestrator's event loop.
+constexpr size_t kStartWindowSize = size_t{1} << 20;
 constexpr Duration kFailedLinkPenalty = std::chrono::seconds(3);
 constexpr Duration kIdleDelay = std::chrono::seconds(1);
 // Most slowdowns to a shorter pass end before the replays would, so there each
@@ -74,16 +78,75 @@ OrchestratorCandidate OrchestratorLink::MakeCandidate(
 }
 
 uint64_t OrchestratorLink::StartSession(wire::StartSession command,
+                                        std::shared_ptr<const Grammar> grammar,
                                         const RoutingRequest& request,
                                         SessionObserver& observer) {
   const uint64_t session_id = next_session_id_++;
   view_.RecordStart(session_id, request);
-  sessions_.emplace(session_id, &observer);
+  sessions_.emplace(session_id, Session{&observer});
   command.set_session_id(session_id);
-  const size_t byte_count = command.ByteSizeLong();
-  *AddCommand().mutable_start() = std::move(command);
-  start_byte_count_ += byte_count;
+  start_queue_.Push({std::move(command), std::move(grammar), Clock::now()});
+  SendQueuedStarts();
   return session_id;
+}
+
+void OrchestratorLink::SendQueuedStarts() {
+  while (sent_offset_ - acknowledged_offset_ < kStartWindowSize) {
+    std::optional<StartQueue::Entry> entry = start_queue_.Pop();
+    if (!entry) return;
+    wire::StartSession& command = entry->command;
+    const uint64_t session_id = command.session_id();
+    if (entry->grammar) {
+      auto& grammar = sessions_.at(session_id).grammar;
+      grammar = SendGrammar(std::move(entry->grammar));
+      command.set_grammar_id(grammar->id);
+    }
+    command.set_wait_seconds(command.wait_seconds() +
+                             ToSeconds(Clock::now() - entry->arrival_time));
+    const size_t byte_count = command.ByteSizeLong();
+    *AddCommand().mutable_start() = std::move(command);
+    CountStartBytes(byte_count);
+    unacknowledged_starts_.push_back({session_id, sent_offset_});
+  }
+}
+
+std::shared_ptr<const OrchestratorLink::SentGrammar>
+OrchestratorLink::SendGrammar(std::shared_ptr<const Grammar> grammar) {
+  std::shared_ptr<const SentGrammar>& sent = grammars_[grammar.get()];
+  if (sent) return sent;
+  wire::SetGrammar& command = *AddCommand().mutable_set_grammar();
+  command.set_grammar_id(next_grammar_id_);
+  command.set_grammar(grammar->bytes());
+  CountStartBytes(grammar->bytes().size());
+  sent = std::make_shared<SentGrammar>(
+      SentGrammar{next_grammar_id_++, std::move(grammar)});
+  return sent;
+}
+
+void OrchestratorLink::ReleaseUnusedGrammars() {
+  std::erase_if(grammars_, [this](const auto& item) {
+    if (item.second.use_count() > 1) return false;
+    AddCommand().mutable_set_grammar()->set_grammar_id(item.second->id);
+    return true;
+  });
+}
+
+void OrchestratorLink::CountStartBytes(size_t byte_count) {
+  start_byte_count_ += byte_count;
+  sent_offset_ += byte_count;
+}
+
+void OrchestratorLink::AcknowledgeStarts(uint64_t last_session_id) {
+  const auto last = std::ranges::find(unacknowledged_starts_, last_session_id,
+                                      &SentStart::session_id);
+  if (last == unacknowledged_starts_.end()) return;
+  acknowledged_offset_ = last->end_offset;
+  for (auto start = unacknowledged_starts_.begin(); start <= last; ++start) {
+    const auto entry = sessions_.find(start->session_id);
+    if (entry != sessions_.end()) entry->second.is_acknowledged = true;
+  }
+  unacknowledged_starts_.erase(unacknowledged_starts_.begin(), last + 1);
+  SendQueuedStarts();
 }
 
 void OrchestratorLink::PublishPrefix(uint64_t session_id,
@@ -95,19 +158,21 @@ void OrchestratorLink::PublishPrefix(uint64_t session_id,
 
 void OrchestratorLink::CloseSession(uint64_t session_id, CloseMode mode) {
   sessions_.erase(session_id);
+  if (start_queue_.Remove(session_id)) return;
   wire::CloseSession& command = *AddCommand().mutable_close();
   command.set_session_id(session_id);
   command.set_is_moving(mode == CloseMode::kKeepPages);
   command.set_should_keep_tokens(mode == CloseMode::kKeepTokens);
 }
 
-void OrchestratorLink::EvictSessions(size_t count, uint64_t min_session_id) {
+void OrchestratorLink::EvictSessions(size_t count, bool keeps_acknowledged) {
   const bool is_moving = CanSendPages(Clock::now());
   // A copy, because observers close and start sessions.
   std::vector<uint64_t> session_ids;
-  for (const auto& [session_id, observer] : sessions_) {
+  for (const auto& [session_id, session] : sessions_) {
     if (session_ids.size() == count) break;
-    if (session_id >= min_session_id && (!is_moving || observer->CanMove()))
+    if (keeps_acknowledged && session.is_acknowledged) continue;
+    if (!is_moving || session.observer->CanMove())
       session_ids.push_back(session_id);
   }
   SortByReplayLength(session_ids);
@@ -131,7 +196,7 @@ void OrchestratorLink::SortByReplayLength(
 std::vector<uint64_t> OrchestratorLink::ListSessionsByReplayLength() const {
   std::vector<uint64_t> session_ids;
   session_ids.reserve(sessions_.size());
-  for (const auto& [session_id, observer] : sessions_)
+  for (const auto& [session_id, session] : sessions_)
     session_ids.push_back(session_id);
   SortByReplayLength(session_ids);
   return session_ids;
@@ -211,7 +276,7 @@ void OrchestratorLink::HandleSilence(bool is_peer_at_fault) {
         observer->HandleStall();
     }
   }
-  EvictSessions(sessions_.size(), answered_session_id_ + 1);
+  EvictSessions(sessions_.size(), /*keeps_acknowledged=*/true);
   if (is_stalled || sessions_.empty()) failure_time_ = Clock::now();
 }
 
@@ -221,8 +286,9 @@ void OrchestratorLink::CheckResponsiveness(Duration interval) {
   const bool expects_messages =
       view_.has_routing_reports() && !sessions_.empty();
   silence_ = expects_messages ? silence_ + interval : Duration::zero();
-  if (connection == nullptr || answered_session_id_ >= awaited_session_id_) {
-    awaited_session_id_ = next_session_id_ - 1;
+  if (connection == nullptr || acknowledged_offset_ >= awaited_offset_) {
+    awaited_offset_ =
+        std::min(sent_offset_, acknowledged_offset_ + kMaxStartBytesPerFrame);
     answer_delay_ = Duration::zero();
   } else if ((answer_delay_ += interval) >= answer_timeout_) {
     connection->Close(absl::DeadlineExceededError(
@@ -274,7 +340,7 @@ void OrchestratorLink::FlushCommands() {
 
 SessionObserver* OrchestratorLink::FindSession(uint64_t session_id) const {
   const auto entry = sessions_.find(session_id);
-  return entry == sessions_.end() ? nullptr : entry->second;
+  return entry == sessions_.end() ? nullptr : entry->second.observer;
 }
 
 SessionObserver* OrchestratorLink::RemoveSession(uint64_t session_id) {
@@ -292,8 +358,11 @@ absl::Status OrchestratorLink::HandleFrame(Connection& connection,
   silence_meter_.RecordEvent(Clock::now());
   silence_ = Duration::zero();
   is_stall_logged_ = false;
-  answered_session_id_ =
-      std::max(answered_session_id_, events_.received_session_id());
+  if (events_.received_session_id() != 0)
+    AcknowledgeStarts(events_.received_session_id());
+  // The view also counts the starts that were closed before they were sent.
+  if (unacknowledged_starts_.empty())
+    events_.set_received_session_id(next_session_id_ - 1);
   view_.ApplyEvents(events_, sessions_.size());
   for (const wire::SessionAdmitted& event : events_.admitted()) {
     if (SessionObserver* observer = FindSession(event.session_id())) {
@@ -304,6 +373,10 @@ absl::Status OrchestratorLink::HandleFrame(Connection& connection,
     if (SessionObserver* observer = FindSession(event.session_id())) {
       RETURN_IF_ERROR(observer->HandleToken(event));
     }
+  }
+  for (const uint64_t session_id : events_.advanced_session_ids()) {
+    if (SessionObserver* observer = FindSession(session_id))
+      observer->HandleProgress();
   }
   // A session can be preempted in the frame that has its last token.
   for (const wire::SessionRefused& event : events_.refused()) {
@@ -332,8 +405,11 @@ void OrchestratorLink::HandleClose(const absl::Status& reason) {
   view_ = {};
   is_idle_ = false;
   detached_sessions_.clear();
-  answered_session_id_ = next_session_id_ - 1;
+  unacknowledged_starts_.clear();
+  acknowledged_offset_ = sent_offset_;
   EvictSessions(sessions_.size());
+  start_queue_ = {};
+  grammars_.clear();
   commands_.Clear();
 }
 

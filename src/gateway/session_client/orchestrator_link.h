@@ -3,6 +3,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -14,6 +15,7 @@
 #include "base/silence_meter.h"
 #include "gateway/session_client/orchestrator_pace.h"
 #include "gateway/session_client/orchestrator_view.h"
+#include "gateway/session_client/start_queue.h"
 #include "net/rpc/rpc_client.h"
 #include "protocol/session/session.pb.h"
 
@@ -27,6 +29,8 @@ class SessionObserver {
   virtual void HandleAdmission(int cached_token_count) = 0;
   // An error closes the link's connection.
   virtual absl::Status HandleToken(const wire::GeneratedToken& token) = 0;
+  // As in wire::SessionEvents.advanced_session_ids.
+  virtual void HandleProgress() {}
 
   // The session no longer exists when one of these is called.
   virtual void HandleRefusal(const std::string& reason) = 0;
@@ -45,7 +49,8 @@ class SessionObserver {
 };
 
 // The connection to one orchestrator, and the sessions on it. Commands of one
-// event-loop turn share a frame. Must be owned by a shared_ptr.
+// event-loop turn share a frame. Starts wait while a window of them is not
+// acknowledged. Must be owned by a shared_ptr.
 class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
  public:
   // What the orchestrator does with a closed session; see wire::CloseSession.
@@ -59,20 +64,27 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
                    const Endpoint& endpoint, const ConnectionOptions& options,
                    FrameHandler on_other_frame = nullptr);
 
-  // Returns the session id. Requires IsAvailable().
+  // Returns the session id. `grammar` is the one that `command` omits, or null.
+  // Requires IsAvailable().
   uint64_t StartSession(wire::StartSession command,
+                        std::shared_ptr<const Grammar> grammar,
                         const RoutingRequest& request,
                         SessionObserver& observer);
+  // Returns whether the session's start waits for the window. That wait ends,
+  // because CheckResponsiveness() closes a link that does not advance.
+  bool IsStartQueued(uint64_t session_id) const {
+    return start_queue_.Contains(session_id);
+  }
   void PublishPrefix(uint64_t session_id, int output_token_count);
   void SetObserver(uint64_t session_id, SessionObserver& observer) {
-    sessions_.at(session_id) = &observer;
+    sessions_.at(session_id).observer = &observer;
   }
   // Discards all later events of the session.
   void CloseSession(uint64_t session_id, CloseMode mode = CloseMode::kDiscard);
 
   // Closes up to `count` sessions and reports them as lost. If another
   // orchestrator can fetch their KV pages, it takes only those that can move.
-  void EvictSessions(size_t count, uint64_t min_session_id = 0);
+  void EvictSessions(size_t count, bool keeps_acknowledged = false);
 
   // Returns whether other orchestrators can fetch KV pages from this one.
   bool CanSendPages(TimePoint now) const;
@@ -136,6 +148,9 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   // bytes per second. Call it every `interval`.
   void CheckResponsiveness(Duration interval);
 
+  // Removes the grammars that no session uses from the orchestrator.
+  void ReleaseUnusedGrammars();
+
   // Makes the link idle, as in SessionCommands, once it has been in another
   // group and without a session for a while. Call it every `interval`.
   void UpdateIdleState(bool is_foreign, Duration interval);
@@ -146,6 +161,27 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
     int token_count;
   };
 
+  struct SentGrammar {
+    uint64_t id;
+    std::shared_ptr<const Grammar> grammar;
+  };
+
+  struct Session {
+    SessionObserver* observer;
+    std::shared_ptr<const SentGrammar> grammar;
+    bool is_acknowledged = false;
+  };
+
+  struct SentStart {
+    uint64_t session_id;
+    uint64_t end_offset;  // `sent_offset_` after it.
+  };
+
+  void SendQueuedStarts();
+  std::shared_ptr<const SentGrammar> SendGrammar(
+      std::shared_ptr<const Grammar> grammar);
+  void CountStartBytes(size_t byte_count);
+  void AcknowledgeStarts(uint64_t last_session_id);
   absl::Status HandleFrame(Connection& connection, const Frame& frame);
   void HandleClose(const absl::Status& reason);
   void SortByReplayLength(std::vector<uint64_t>& session_ids) const;
@@ -167,9 +203,16 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   const Duration answer_timeout_;
   const Duration stall_timeout_;  // Half of it makes the link suspected.
   uint64_t next_session_id_ = 1;
-  // An orchestrator acknowledges sessions at once, in the order of ids.
-  uint64_t answered_session_id_ = 0;
-  uint64_t awaited_session_id_ = 0;
+  uint64_t next_grammar_id_ = 1;
+  StartQueue start_queue_;
+  std::deque<SentStart> unacknowledged_starts_;
+  // In the bytes of all starts and grammars. An orchestrator acknowledges them
+  // at once, in the order of sending.
+  uint64_t sent_offset_ = 0;
+  uint64_t acknowledged_offset_ = 0;
+  uint64_t awaited_offset_ = 0;
+  std::unordered_map<const Grammar*, std::shared_ptr<const SentGrammar>>
+      grammars_;
   // Summed from intervals, so that a pause of this process does not count.
   Duration answer_delay_{};
   Duration silence_{};      // While there are sessions.
@@ -183,9 +226,9 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   bool is_idle_ = false;
   TimePoint activation_time_;  // The last time at which it stopped being idle.
   // Unlike an Abseil map, it iterates in the same order in every run.
-  std::unordered_map<uint64_t, SessionObserver*> sessions_;
+  std::unordered_map<uint64_t, Session> sessions_;
   wire::SessionCommands commands_;
-  size_t start_byte_count_ = 0;  // Of the StartSession commands in `commands_`.
+  size_t start_byte_count_ = 0;  // Of the starts and grammars in `commands_`.
   wire::SessionEvents events_;   // Reused, so that parsing does not allocate.
   OrchestratorView view_;
   OrchestratorPace pace_;

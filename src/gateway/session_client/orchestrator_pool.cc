@@ -324,6 +324,7 @@ void OrchestratorPool::MaintainLinks() {
   });
   for (auto& [address, entry] : entries_) {
     entry.link->ExpireDetachedSessions(Clock::now());
+    entry.link->ReleaseUnusedGrammars();
     entry.link->CheckResponsiveness(kMaintenanceInterval);
     entry.link->UpdateIdleState(IsForeign(*entry.link), kMaintenanceInterval);
   }

@@ -18,8 +18,8 @@ SpeedProbe::SpeedProbe(OrchestratorLink& link) : link_(link) {
   command.set_tenant_weight(1);
   *command.mutable_request() = ConvertToWire(GenerationRequest{
       .prompt = {0}, .max_tokens = kProbeTokenCount, .ignore_eos = true});
-  session_id_ =
-      link.StartSession(std::move(command), {.token_count = 1}, *this);
+  session_id_ = link.StartSession(std::move(command), /*grammar=*/nullptr,
+                                  {.token_count = 1}, *this);
 }
 
 void SpeedProbe::CloseSession() {

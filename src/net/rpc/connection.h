@@ -20,6 +20,7 @@ class Network;
 Network& GetTcpNetwork();
 
 inline constexpr int kSlowKeepaliveFactor = 5;
+inline constexpr size_t kMaxBacklogBytes = size_t{32} << 20;
 
 struct ConnectionOptions {
   std::string cluster_secret;
@@ -90,6 +91,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual TimePoint last_receive_time() const = 0;
   // Returns the bytes that count toward ConnectionOptions::max_queued_bytes.
   virtual size_t GetQueuedByteCount() const { return 0; }
+  // While this is true, a sender without a bound of its own must wait or fail
+  // its call, so that its backlog does not close the connection.
+  bool IsBacklogged() const { return GetQueuedByteCount() > kMaxBacklogBytes; }
   // Returns the number of messages that were sent over UDP.
   virtual uint64_t GetDatagramFrameCount() const { return 0; }
 

@@ -40,6 +40,7 @@ struct SequenceRequest {
   GenerationRequest generation;
   std::vector<TokenId> known_tokens;  // Output that is replayed as prefill.
   // As in wire::StartSession.
+  int billed_token_count = 0;
   wire::StartReason reason = wire::START_REASON_NEW;
   bool has_alternative = false;
   bool is_cluster_overloaded = false;

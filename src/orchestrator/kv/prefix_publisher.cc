@@ -84,6 +84,19 @@ void PrefixPublisher::RecordToken(const std::shared_ptr<Sequence>& sequence) {
   }
 }
 
+void PrefixPublisher::PublishReplay(const Sequence& sequence,
+                                    size_t computed_count) {
+  const SequenceRequest& request = sequence.request;
+  if (request.billed_token_count <= 0) return;
+  const size_t position_count = std::min(
+      CountCacheablePositions(sequence, request.billed_token_count - 1),
+      computed_count - computed_count % kKvPagePositionCount);
+  cache_.Insert(request.tenant,
+                std::span(sequence.tokens).first(position_count),
+                sequence.page_table.pages(), Clock::now(),
+                /*reused_page_count=*/position_count / kKvPagePositionCount);
+}
+
 void PrefixPublisher::Publish(Sequence& sequence, size_t output_token_count) {
   const SequenceRequest& request = sequence.request;
   const size_t prompt_length = request.generation.prompt.size();

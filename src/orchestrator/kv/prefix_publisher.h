@@ -30,6 +30,10 @@ class PrefixPublisher {
   // As Scheduler::PublishPrefix().
   void Publish(Sequence& sequence, size_t output_token_count);
 
+  // Publishes the full pages among the first `computed_count` positions of a
+  // prefill that were billed before it started.
+  void PublishReplay(const Sequence& sequence, size_t computed_count);
+
   // Checks the waiting sequences after `delay`. Call it when a sequence whose
   // prefix may be pending is released.
   void ScheduleCheck(Duration delay = {});

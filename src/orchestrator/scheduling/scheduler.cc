@@ -213,6 +213,7 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
     context_.cost_model.RecordMinNetworkTime();
   for (const auto& segment : segments) {
     Sequence& sequence = *segment->sequence;
+    if (sequence.state == State::kPrefilling) RecordPrefill(*segment);
     if (!segment->samples_token || sequence.is_stopped()) continue;
     assert(segment->end == sequence.tokens.size());
     ++context_.statistics.generated_token_count;
@@ -232,6 +233,17 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
     publisher_.RecordToken(segment->sequence);
   }
   LaunchCohorts();
+}
+
+// A replay may precede sequences that arrived before it. An endless series of
+// later new requests is no progress of theirs.
+void Scheduler::RecordPrefill(const Segment& segment) {
+  Sequence& sequence = *segment.sequence;
+  min_advanced_arrival_time_ =
+      std::min(min_advanced_arrival_time_, sequence.request.is_accepted()
+                                               ? TimePoint::min()
+                                               : sequence.arrival_time);
+  publisher_.PublishReplay(sequence, segment.end);
 }
 
 void Scheduler::ReportLongGap(const Segment& segment, TimePoint now) const {

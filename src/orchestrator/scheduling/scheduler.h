@@ -2,6 +2,7 @@
 #define MOESERVE_ORCHESTRATOR_SCHEDULING_SCHEDULER_H_
 
 #include <memory>
+#include <utility>
 
 #include "base/timer.h"
 #include "orchestrator/kv/kv_memory_manager.h"
@@ -44,6 +45,12 @@ class Scheduler {
     publisher_.Publish(sequence, output_token_count);
   }
 
+  // Returns the arrival time from which on all sequences without a token have
+  // advanced since the last call, by their own prefill or by one ahead of it.
+  TimePoint TakeMinAdvancedArrivalTime() {
+    return std::exchange(min_advanced_arrival_time_, TimePoint::max());
+  }
+
   // `offload` is not used by the destructor.
   void SetDecodeOffload(LayerOffload& offload) { decode_.SetOffload(offload); }
   const CostModel& cost_model() const { return context_.cost_model; }
@@ -72,6 +79,7 @@ class Scheduler {
   void LaunchCohorts();
   bool IsLimitedByRoundTrips() const;
   void CompletePass(Priority priority, const SegmentList& segments);
+  void RecordPrefill(const Segment& segment);
   void ReportLongGap(const Segment& segment, TimePoint now) const;
   void EnqueueDecode(const std::shared_ptr<Sequence>& sequence, TimePoint now);
   void RunMaintenance();
@@ -82,6 +90,7 @@ class Scheduler {
   std::unique_ptr<KvExchange> exchange_;
   TimePoint last_activity_time_;
   TimePoint last_expiry_time_ = Clock::now();
+  TimePoint min_advanced_arrival_time_ = TimePoint::max();
   Timer launch_timer_;
   TimePoint launch_time_ = TimePoint::max();  // Of the pending timer.
   PeriodicTimer maintenance_timer_;

@@ -49,6 +49,7 @@ void KvPeerClient::SendRequest(const std::string& address,
   if (!peer.connection) peer.connection = Connect(address, *endpoint);
   peer.last_request_time = Clock::now();
   request.set_id(id);
+  if (peer.connection->IsBacklogged()) return;  // The call times out.
   if (peer.connection->is_open()) {
     peer.connection->Send(MessageType::kKvRequest, request,
                           Priority::kBackground);
@@ -64,6 +65,7 @@ std::shared_ptr<Connection> KvPeerClient::Connect(const std::string& address,
           [this, address](Connection& connection) {
             for (const SharedBuffer& request :
                  std::exchange(peers_.at(address).unsent_requests, {})) {
+              if (connection.IsBacklogged()) break;
               connection.Send(MessageType::kKvRequest, {request},
                               Priority::kBackground);
             }

@@ -35,7 +35,8 @@ class RelayClient {
       : event_loop_(event_loop), call_type_(call_type), timeout_(timeout) {}
 
   // `callback` runs later on the loop. It gets Unavailable if `targets` is
-  // empty, or if the selected one fails or does not reply within the timeout.
+  // empty, or if the selected one fails, is backlogged or does not reply within
+  // the timeout.
   void Send(const RelayTargets& targets, Call call,
             RelayCallback<Reply> callback) {
     const uint64_t call_id = ++last_call_id_;
@@ -45,7 +46,8 @@ class RelayClient {
       auto target = targets.upper_bound(failed_target_key_);
       if (target == targets.end()) target = targets.begin();
       call.set_call_id(call_id);
-      target->second->Send(call_type_, call);
+      if (!target->second->IsBacklogged())
+        target->second->Send(call_type_, call);
       sent.target_key = target->first;
     }
     sent_calls_.emplace(call_id, std::move(sent))
@@ -90,13 +92,15 @@ class RelayClient {
   std::string failed_target_key_;  // Calls go to the next target after it.
 };
 
-// Returns the callback that answers the call `call_id` of a RelayClient.
+// Returns the callback that answers the call `call_id` of a RelayClient. On a
+// backlogged connection, it reports a failure.
 template <typename Reply>
 RelayCallback<Reply> MakeReplySender(Connection& connection,
                                      MessageType reply_type, uint64_t call_id,
                                      Priority priority = Priority::kUrgent) {
   return [=, connection =
                  connection.shared_from_this()](absl::StatusOr<Reply> result) {
+    if (connection->IsBacklogged()) result = absl::UnavailableError("backlog");
     Reply reply = result.ok() ? std::move(*result) : Reply();
     reply.set_call_id(call_id);
     reply.set_has_failed(!result.ok());

@@ -4,18 +4,26 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 
 #include "base/status_macros.h"
 #include "model/grammar/grammar.h"
 
 namespace moeserve {
+namespace {
+
+// No protobuf message is one byte long.
+constexpr const char* kOmittedGrammarBytes = "-";
+
+}  // namespace
 
 static_assert(static_cast<int>(FinishReason::kStop) ==
               wire::FINISH_REASON_STOP);
 static_assert(static_cast<int>(FinishReason::kLength) ==
               wire::FINISH_REASON_LENGTH);
 
-wire::GenerationRequest ConvertToWire(const GenerationRequest& request) {
+wire::GenerationRequest ConvertToWire(const GenerationRequest& request,
+                                      GrammarEncoding encoding) {
   wire::GenerationRequest message;
   message.mutable_prompt()->Add(request.prompt.begin(), request.prompt.end());
   message.set_max_tokens(request.max_tokens);
@@ -36,7 +44,11 @@ wire::GenerationRequest ConvertToWire(const GenerationRequest& request) {
       extended != ExtendedSamplingOptions()) {
     wire::OutputConstraint& constraint = *message.mutable_constraint();
     constraint.mutable_prompt()->Swap(message.mutable_prompt());
-    if (request.grammar) constraint.set_grammar(request.grammar->bytes());
+    if (request.grammar && encoding == GrammarEncoding::kOmitted) {
+      constraint.set_grammar(kOmittedGrammarBytes);
+    } else if (request.grammar) {
+      constraint.set_grammar(request.grammar->bytes());
+    }
     constraint.mutable_stop_tokens()->Add(request.stop_tokens.begin(),
                                           request.stop_tokens.end());
     constraint.set_min_p(extended.min_p);
@@ -64,7 +76,8 @@ wire::GenerationRequest ConvertToWire(const GenerationRequest& request) {
 }
 
 absl::StatusOr<GenerationRequest> ConvertFromWire(
-    const wire::GenerationRequest& message) {
+    const wire::GenerationRequest& message,
+    std::shared_ptr<const Grammar> omitted_grammar) {
   const auto& prompt = message.has_constraint() ? message.constraint().prompt()
                        : message.has_adjustments()
                            ? message.adjustments().prompt()
@@ -82,7 +95,8 @@ absl::StatusOr<GenerationRequest> ConvertFromWire(
     request.sampling.top_logprob_count = message.top_logprob_count();
   }
   const wire::OutputConstraint& constraint = message.constraint();
-  if (!constraint.grammar().empty()) {
+  request.grammar = std::move(omitted_grammar);
+  if (!request.grammar && !constraint.grammar().empty()) {
     ASSIGN_OR_RETURN(request.grammar, Grammar::Parse(constraint.grammar()));
   }
   request.stop_tokens.assign(constraint.stop_tokens().begin(),
@@ -111,8 +125,12 @@ absl::StatusOr<GenerationRequest> ConvertFromWire(
 }
 
 uint64_t HashGenerationRequest(const GenerationRequest& request) {
-  const std::string bytes = ConvertToWire(request).SerializeAsString();
-  return XXH3_64bits(bytes.data(), bytes.size());
+  const std::string bytes =
+      ConvertToWire(request, GrammarEncoding::kOmitted).SerializeAsString();
+  const uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
+  if (!request.grammar) return hash;
+  const std::string& grammar = request.grammar->bytes();
+  return XXH3_64bits_withSeed(grammar.data(), grammar.size(), hash);
 }
 
 void SetSampledToken(const SampledToken& token, wire::GeneratedToken& message) {

@@ -7,9 +7,16 @@
 
 namespace moeserve {
 
-wire::GenerationRequest ConvertToWire(const GenerationRequest& request);
+// kOmitted is for wire::StartSession.grammar_id.
+enum class GrammarEncoding { kIncluded, kOmitted };
+
+wire::GenerationRequest ConvertToWire(
+    const GenerationRequest& request,
+    GrammarEncoding encoding = GrammarEncoding::kIncluded);
+// `omitted_grammar` is required for GrammarEncoding::kOmitted.
 absl::StatusOr<GenerationRequest> ConvertFromWire(
-    const wire::GenerationRequest& message);
+    const wire::GenerationRequest& message,
+    std::shared_ptr<const Grammar> omitted_grammar = nullptr);
 
 // Covers all that determines the tokens and logprobs of `request`. Valid only
 // within one process.
