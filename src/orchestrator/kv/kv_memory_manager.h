@@ -5,7 +5,9 @@
 #include <memory>
 #include <vector>
 
-#include "orchestrator/execution/sequence.h"
+#include "absl/container/flat_hash_set.h"
+#include "orchestrator/kv/computed_prefixes.h"
+#include "orchestrator/kv/kv_assignment.h"
 
 namespace moeserve {
 
@@ -19,9 +21,7 @@ absl::Status MakeKvMemoryFullError();
 // journal/design/kv-wait-queue.md. Use it only on the event loop.
 class KvMemoryManager {
  public:
-  // A replay that has waited this long may preempt streams that have held
-  // their memory this long.
-  static constexpr Duration kTimeSlice = std::chrono::seconds(3);
+  static constexpr Duration kTimeSlice = KvAssignment::kTimeSlice;
   // A finished sequence that is still unbilled after this long loses its pages.
   static constexpr Duration kUnbilledPageLifetime = std::chrono::seconds(5);
 
@@ -39,17 +39,22 @@ class KvMemoryManager {
   bool TryReserveForTransfer(const std::shared_ptr<Sequence>& sequence,
                              TimePoint now);
 
-  // Returns the longest prefix of `tokens` that a sequence of `tenant` has
-  // computed, billed or not. Other positions of its last page may be changing.
-  PrefixCache::Match FindComputedPrefix(TenantId tenant,
-                                        std::span<const TokenId> tokens) const;
+  // Call it at each token of `sequence`, before the token's handler.
+  void RecordToken(const std::shared_ptr<Sequence>& sequence);
+
+  // As ComputedPrefixes::Find().
+  PrefixCache::Match FindComputedPrefix(TenantId tenant, std::span<const TokenId> tokens) const {
+    return computed_prefixes_.Find(tenant, tokens);
+  }
 
   // Call it after each token. Preempts `sequence`, and returns false, if its
   // present tokens get no memory.
   bool ExtendOrPreempt(const std::shared_ptr<Sequence>& sequence,
                        TimePoint now);
 
-  // Gives memory to the waiters that can have it.
+  // Gives memory to the waiters that can have it. A pass reads every holder and
+  // waiter, so with hundreds of them it runs only after a proportional number of
+  // calls and tokens, or after ReleaseUnusedMemory().
   void ServeWaiters(TimePoint now);
   bool has_waiters() const { return !waiters_.empty(); }
 
@@ -69,6 +74,8 @@ class KvMemoryManager {
 
   // The sum of TenantAccount::reserved_load.
   RowLoad load() const { return load_; }
+  // The holders and waiters that all passes have read.
+  int64_t visit_count() const { return visit_count_; }
   KvCache& kv_cache() { return kv_cache_; }
 
  private:
@@ -78,21 +85,28 @@ class KvMemoryManager {
     bool has_claim = false;
     double start_tag = 0;
   };
-  class Snapshot;
 
   bool TryReserve(const std::shared_ptr<Sequence>& sequence, TimePoint now);
   void RemoveFormerHolders();
-  void SortWaiters(const Snapshot& snapshot);
+  void AddWaiter(const std::shared_ptr<Sequence>& sequence);
+  void RemoveServedWaiters();
+  void SortWaiters(const KvAssignment& assignment);
   void Reclaim(const std::shared_ptr<Sequence>& victim);
   void SetLoad(Sequence& sequence, RowLoad load);
 
   KvCache& kv_cache_;
   const double headroom_;
   const std::function<void(Sequence&)> preempt_;
-  // The sequences with a reservation, oldest first.
+  // The sequences with a reservation, oldest first, and former ones.
   std::vector<std::weak_ptr<Sequence>> holders_;
   // Those in State::kAwaitingMemory, and streams that could not grow.
   std::vector<Waiter> waiters_;
+  absl::flat_hash_set<const Sequence*> waiting_sequences_;  // Of `waiters_`.
+  // Those of them that are accepted, and in State::kAwaitingMemory.
+  absl::flat_hash_set<const Sequence*> waiting_replays_;
+  ComputedPrefixes computed_prefixes_;
+  size_t visit_credit_ = 0;  // Since the last pass.
+  int64_t visit_count_ = 0;
   RowLoad load_;
 };
 

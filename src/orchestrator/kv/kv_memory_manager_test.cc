@@ -126,5 +126,68 @@ TEST_F(KvMemoryManagerTest, FinishedSequenceLosesOnlyItsPages) {
   EXPECT_FALSE(finished->is_released());
 }
 
+TEST_F(KvMemoryManagerTest, VisitsPerTokenDoNotGrowWithStreamsOrTenants) {
+  for (const int stream_count : {2'000, 20'000}) {
+    KvCache cache(*KvPagePool::Create({1, kOsPageSize}, stream_count * 2 * kOsPageSize), 0);
+    int preemption_count = 0;
+    KvMemoryManager memory(cache, /*headroom=*/0, [&](Sequence& victim) {
+      ++preemption_count;
+      victim.TransitionTo(Sequence::State::kReleased);
+      memory.RecordStop(victim);
+    });
+    std::vector<std::shared_ptr<Sequence>> streams;
+    for (int index = 0; index < stream_count * 9 / 10; ++index) {
+      const auto& stream = streams.emplace_back(std::make_shared<Sequence>(
+          SequenceRequest{.tenant = index / 2, .generation = {.prompt = {1}, .max_tokens = 1000}}, cache));
+      stream->account = fair_queue_.GetAccount(stream->request.tenant, 1);
+      stream->TransitionTo(Sequence::State::kQueued);
+      ASSERT_TRUE(memory.TryAdmit(stream, now_));
+      stream->TransitionTo(Sequence::State::kPrefilling);
+    }
+
+    int64_t token_count = 0;
+    for (int position = 0; position < 150; ++position) {
+      for (const auto& stream : streams) {
+        if (stream->is_released()) continue;
+        stream->tokens.push_back(1);
+        memory.RecordToken(stream);
+        stream->TransitionTo(Sequence::State::kDecoding);
+        ASSERT_TRUE(memory.ExtendOrPreempt(stream, now_));
+        if (++token_count % 100 == 0) memory.ServeWaiters(now_);
+        ASSERT_LT(memory.visit_count(), 20 * token_count);
+      }
+    }
+
+    EXPECT_GT(preemption_count, stream_count / 5);
+    EXPECT_LT(preemption_count, stream_count / 2);
+  }
+}
+
+TEST_F(KvMemoryManagerTest, FindsTheComputedPrefixOfAnOutputAmongOtherPrompts) {
+  std::vector<std::shared_ptr<Sequence>> sequences;
+  for (const auto& [tenant, prompt, output] :
+       std::vector<std::tuple<TenantId, TokenId, TokenId>>{{1, 4, 7}, {1, 5, 7}, {1, 5, 8}, {1, 6, 7}, {2, 5, 9}}) {
+    const auto& sequence = sequences.emplace_back(std::make_shared<Sequence>(
+        SequenceRequest{.tenant = tenant, .generation = {.prompt = {3, prompt}, .max_tokens = 9}}, kv_cache_));
+    sequence->account = fair_queue_.GetAccount(tenant, 1);
+    sequence->TransitionTo(Sequence::State::kQueued);
+    ASSERT_TRUE(memory_.TryAdmit(sequence, now_));
+    sequence->TransitionTo(Sequence::State::kPrefilling);
+    sequence->page_table.AllocatePositions(4);
+    memory_.RecordToken(sequence);
+    sequence->tokens.insert(sequence->tokens.end(), {output, 1});
+  }
+  const auto count_tokens = [&](TenantId tenant, const std::vector<TokenId>& tokens) {
+    return memory_.FindComputedPrefix(tenant, tokens).token_count;
+  };
+
+  EXPECT_EQ(count_tokens(1, {3}), 1);
+  EXPECT_EQ(count_tokens(1, {3, 5, 7, 1}), 3);
+  EXPECT_EQ(count_tokens(1, {3, 5, 9, 1}), 2);
+  EXPECT_EQ(count_tokens(3, {3, 5, 9, 1}), 0);
+  Release(*sequences[1]);
+  EXPECT_EQ(count_tokens(1, {3, 5, 7, 1}), 2);
+}
+
 }  // namespace
 }  // namespace moeserve

@@ -221,6 +221,7 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
         now - sequence.last_token_time > kMaxTokenGap)
       ReportLongGap(*segment, now);
     sequence.tokens.push_back(segment->sampled_token.token);
+    memory_.RecordToken(segment->sequence);
     if (sequence.request.on_token(
             segment->end - sequence.request.generation.prompt.size(),
             segment->sampled_token)) {
