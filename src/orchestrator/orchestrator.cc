@@ -358,8 +358,9 @@ absl::Status RunOrchestrator(const OrchestratorOptions& options) {
 
   const KvPageShape page_shape = decoder->GetKvPageShape();
   const int min_page_count =
-      DivideRoundingUp(config.context_length, kKvPagePositionCount) + 1;
-  const size_t min_byte_count = min_page_count * page_shape.GetByteSize();
+      DivideRoundingUp(config.context_length, kKvPagePositionCount);
+  // The further page pays for the OS pages that a partial group uses in part.
+  const size_t min_byte_count = (min_page_count + 1) * page_shape.GetByteSize();
   if (options.kv_memory_bytes < min_byte_count) {
     return absl::InvalidArgumentError(
         fmt::format("--kv-memory must be at least {} bytes, for one context "

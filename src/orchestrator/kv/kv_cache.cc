@@ -1,5 +1,6 @@
 #include "orchestrator/kv/kv_cache.h"
 
+#include <algorithm>
 #include <cassert>
 #include <stdexcept>
 #include <utility>
@@ -42,10 +43,14 @@ void KvCache::PageTable::AdoptPrefix(PrefixCache::Match match) {
   pages_.clear();
   prefix_position_count_ = match.token_count;
   if (match.token_count % kKvPagePositionCount != 0) {
-    KvPage copy = cache_.AllocatePage(
-        std::span(match.pages).first(match.pages.size() - 1));
-    cache_.pool_->CopyPage(match.pages.back().get(), copy.get());
-    match.pages.back() = std::move(copy);
+    if (KvPage copy = cache_.TryAllocatePage(
+        std::span(match.pages).first(match.pages.size() - 1))) {
+      cache_.pool_->CopyPage(match.pages.back().get(), copy.get());
+      match.pages.back() = std::move(copy);
+    }
+    // Otherwise the cache has evicted the page. If another table had it, that
+    // table's reservation would have left room for the copy.
+    assert(match.pages.back().use_count() == 1);
   }
   for (KvPage& page : match.pages) AppendPage(std::move(page));
 }
@@ -67,8 +72,8 @@ KvCache::KvCache(std::unique_ptr<KvPagePool> pool, size_t prefix_cache_bytes)
       prefix_cache_(prefix_cache_bytes / pool_->page_size()) {}
 
 int64_t KvCache::GetPositionCapacity() const {
-  // One page stays unreserved for the source of the copy in AdoptPrefix().
-  return int64_t{pool_->page_capacity() - 1} * kKvPagePositionCount;
+  // Without an unreserved page, AdoptPrefix() may empty the prefix cache.
+  return int64_t{std::max(pool_->page_capacity() - 1, pool_->min_page_count())} * kKvPagePositionCount;
 }
 
 double KvCache::GetReservedFraction() const {

@@ -87,6 +87,44 @@ TEST(KvPagePoolTest, PrefaultsLastSlabOnlyUpToTheMemoryLimit) {
   EXPECT_EQ(pool->GetResidentBytes(), kMemoryLimit);
 }
 
+TEST(KvPagePoolTest, StaysWithinEveryLimitThatHoldsAContextAndAPage) {
+  // The pages of `standard` and of `large`.
+  for (const KvPageShape shape : {KvPageShape{24, 8448}, KvPageShape{96, 8704}}) {
+    for (int context_page_count = 61; context_page_count <= 65; ++context_page_count) {
+      const size_t limit = (context_page_count + 1) * shape.GetByteSize();
+      const auto pool = *KvPagePool::Create(shape, limit, context_page_count);
+      std::vector<KvPage> pages = {pool->AllocateAfter(nullptr)};
+      const std::vector<std::byte> source(shape.GetArrayByteSize(1));
+      while (KvPage page = pool->AllocateAfter(pages.back().get())) pages.push_back(std::move(page));
+      for (const KvPage& page : pages) pool->CopyPage(source.data(), page.get());
+
+      const size_t span_size = RoundUp(pages.back().get() - pages[0].get() + (shape.block_count - 1) * shape.GetBlockStride() + shape.block_size, kHugePageSize);
+      std::vector<unsigned char> residency(span_size / kOsPageSize);
+      ASSERT_EQ(mincore(pages[0].get(), span_size, residency.data()), 0);
+      EXPECT_GE(pages.size(), context_page_count);
+      EXPECT_LE(std::ranges::count(residency, 1) * kOsPageSize, RoundUp(limit, kHugePageSize));
+      EXPECT_LE(pool->GetResidentBytes(), RoundUp(limit, kHugePageSize));
+    }
+  }
+}
+
+TEST(KvCacheTest, PoolOfOneContextAdoptsAPartialPageWithoutACopy) {
+  constexpr int kPositionCount = kPageCapacity * kKvPagePositionCount - 1;
+  KvCache cache(*KvPagePool::Create({1, kPageSize}, 0, kPageCapacity), 4 * kPageCapacity * kPageSize);
+  const std::vector<TokenId> tokens(kPositionCount);
+  KvCache::PageTable table(cache, kPositionCount);
+  ASSERT_TRUE(table.TryReserve(kPositionCount));
+  table.AllocatePositions(kPositionCount);
+  *table.pages().back() = std::byte{7};
+  cache.prefix_cache().Insert(1, tokens, table.pages(), TimePoint());
+
+  table.AdoptPrefix(cache.prefix_cache().PeekPrefix(1, tokens));
+
+  ASSERT_EQ(table.pages().size(), kPageCapacity);
+  EXPECT_EQ(*table.pages().back(), std::byte{7});
+  EXPECT_EQ(table.pages().back().use_count(), 1);
+}
+
 TEST(KvCacheTest, SequenceTakesMemoryFromPrefixCache) {
   KvCache cache(CreatePool(), 4 * kPageCapacity * kPageSize);
   const int position_count = (kPageCapacity - 1) * kKvPagePositionCount;

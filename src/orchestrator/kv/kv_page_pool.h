@@ -23,8 +23,8 @@ using KvPage = std::shared_ptr<std::byte>;
 // thread-safe; must outlive its pages.
 class KvPagePool {
  public:
-  // The capacity is what `memory_limit` holds in whole groups, but at least
-  // `min_page_count`, even if the groups of those pages exceed the limit.
+  // The capacity is what `memory_limit` holds in whole slabs and groups. If that
+  // is below `min_page_count`, one slab has exactly those pages.
   static absl::StatusOr<std::unique_ptr<KvPagePool>> Create(
       KvPageShape shape, size_t memory_limit, int min_page_count = 0);
 
@@ -50,6 +50,7 @@ class KvPagePool {
 
   size_t page_size() const { return shape_.GetByteSize(); }
   int page_capacity() const { return page_capacity_; }
+  int min_page_count() const { return min_page_count_; }
   int used_page_count() const { return used_page_count_; }
   size_t GetResidentBytes() const;
 
@@ -78,9 +79,10 @@ class KvPagePool {
   }
 
   const KvPageShape shape_;
-  const size_t slab_size_;
-  const int pages_per_slab_;
-  const int page_capacity_;
+  const int min_page_count_;
+  size_t slab_size_;
+  int pages_per_slab_;
+  int page_capacity_;
   MappedMemory memory_;
   std::vector<Slab> slabs_;
   // A bit for each used page of a group. All later groups are empty.
