@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/status_macros.h"
-#include "model/grammar/grammar.h"
 #include "protocol/session/conversion.h"
 
 namespace moeserve {
@@ -83,27 +82,10 @@ absl::Status GatewayLink::HandleFrame(const Frame& frame) {
     } else if (command.has_close()) {
       CloseSession(command.close());
     } else if (command.has_set_grammar()) {
-      SetGrammar(command.set_grammar());
+      grammars_.ApplyCommand(command.set_grammar());
     }
   }
   return absl::OkStatus();
-}
-
-void GatewayLink::SetGrammar(const wire::SetGrammar& command) {
-  if (command.grammar().empty()) {
-    grammars_.erase(command.grammar_id());
-  } else {
-    grammars_[command.grammar_id()] = Grammar::Parse(command.grammar());
-  }
-}
-
-absl::StatusOr<std::shared_ptr<const Grammar>> GatewayLink::FindGrammar(
-    uint64_t grammar_id) const {
-  if (grammar_id == 0) return nullptr;
-  const auto entry = grammars_.find(grammar_id);
-  if (entry != grammars_.end()) return entry->second;
-  return absl::InvalidArgumentError(
-      fmt::format("grammar_id {} is unknown", grammar_id));
 }
 
 void GatewayLink::CloseSession(const wire::CloseSession& close) {
@@ -237,9 +219,8 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
   if (start.reason() != wire::START_REASON_NEW && connection_->IsBacklogged()) {
     return absl::UnavailableError("the gateway has too many unread tokens");
   }
-  ASSIGN_OR_RETURN(auto grammar, FindGrammar(start.grammar_id()));
   ASSIGN_OR_RETURN(GenerationRequest generation,
-                   ConvertFromWire(start.request(), std::move(grammar)));
+                   grammars_.ConvertRequest(start));
   SequenceRequest request{
       .tenant = start.tenant_id(),
       .tenant_weight = start.tenant_weight(),

@@ -11,7 +11,7 @@
 #include "model/text/tokenizer.h"
 #include "net/rpc/connection.h"
 #include "orchestrator/detached_sessions.h"
-#include "protocol/session/session.pb.h"
+#include "protocol/session/received_grammars.h"
 
 namespace moeserve {
 
@@ -74,9 +74,6 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
       const wire::StartSession& start);
   void StartSession(const wire::StartSession& start);
   void CloseSession(const wire::CloseSession& close);
-  void SetGrammar(const wire::SetGrammar& command);
-  absl::StatusOr<std::shared_ptr<const Grammar>> FindGrammar(
-      uint64_t grammar_id) const;
   void SendRefusal(uint64_t session_id, const std::string& request_id,
                    const absl::Status& reason);
   void HandleFailure(uint64_t session_id, const absl::Status& status);
@@ -93,8 +90,7 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   // Unlike an Abseil map, it iterates in the same order in every run.
   std::unordered_map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::vector<uint64_t> starting_session_ids_;  // All that may lack a token.
-  std::unordered_map<uint64_t, absl::StatusOr<std::shared_ptr<const Grammar>>>
-      grammars_;  // By id.
+  ReceivedGrammars grammars_;
   wire::SessionEvents pending_events_;
   TimePoint last_send_time_ = TimePoint::min();
   // When the last report, and the last that was sent, were queued.

@@ -75,6 +75,8 @@ absl::Status PacedOrchestrator::HandleFrame(Connection& connection,
   Link& link = *std::ranges::find(links_, &connection, &Link::connection);
   wire::SessionEvents events;
   for (const wire::SessionCommand& command : message.commands()) {
+    if (command.has_set_grammar())
+      link.grammars.ApplyCommand(command.set_grammar());
     if (command.has_start()) StartSession(link, command.start(), events);
     if (command.has_close()) link.sessions.erase(command.close().session_id());
     const auto entry = link.sessions.find(command.publish().session_id());
@@ -96,7 +98,7 @@ void PacedOrchestrator::StartSession(Link& link,
     events.add_refused()->set_session_id(start.session_id());
     return;
   }
-  GenerationRequest request = ConvertFromWire(start.request()).value();
+  GenerationRequest request = link.grammars.ConvertRequest(start).value();
   GenerationRequest unscored_request = request;  // Any choice may score.
   unscored_request.prompt_logprob_count.reset();
   const uint64_t hash = HashGenerationRequest(unscored_request);

@@ -14,7 +14,7 @@
 #include "model/config.h"
 #include "model/generation_request.h"
 #include "net/rpc/rpc_server.h"
-#include "protocol/session/session.pb.h"
+#include "protocol/session/received_grammars.h"
 
 namespace moeserve::request_simulation {
 
@@ -51,6 +51,7 @@ class PacedOrchestrator {
   struct Link {
     Connection* connection = nullptr;
     std::map<uint64_t, Session> sessions;
+    ReceivedGrammars grammars;
   };
 
   absl::Status HandleFrame(Connection& connection, const Frame& frame);

@@ -20,21 +20,29 @@ void ComputedPrefixes::Add(const std::shared_ptr<Sequence>& sequence) {
   const auto [entry, is_new] = entries_.try_emplace(sequence.get());
   if (!is_new) return;
   const SequenceRequest& request = sequence->request;
-  entry->second = sequences_.emplace(Key{request.tenant, request.generation.prompt}, sequence);
+  entry->second = sequences_.emplace(
+      Key{request.tenant, request.generation.prompt}, sequence);
 }
 
 void ComputedPrefixes::Remove(const Sequence& sequence) {
-  if (const auto entry = entries_.extract(&sequence)) sequences_.erase(entry.mapped());
+  if (const auto entry = entries_.extract(&sequence))
+    sequences_.erase(entry.mapped());
 }
 
-PrefixCache::Match ComputedPrefixes::Find(TenantId tenant, std::span<const TokenId> tokens) const {
+PrefixCache::Match ComputedPrefixes::Find(
+    TenantId tenant, std::span<const TokenId> tokens) const {
   const Sequence* source = nullptr;
   int max_token_count = 0;
   const auto search = [&](auto entry, auto end) {
-    for (int count = 0; count < kMaxNeighborCount && entry != end && entry->first.tenant == tenant && max_token_count < std::ssize(tokens); ++count, ++entry) {
+    for (int count = 0;
+         count < kMaxNeighborCount && entry != end &&
+         entry->first.tenant == tenant && max_token_count < std::ssize(tokens);
+         ++count, ++entry) {
       const Sequence& sequence = *entry->second;
       if (!sequence.has_memory()) continue;
-      const int token_count = std::ranges::mismatch(tokens, sequence.GetReusableTokens()).in1 - tokens.begin();
+      const int token_count =
+          std::ranges::mismatch(tokens, sequence.GetReusableTokens()).in1 -
+          tokens.begin();
       if (token_count <= max_token_count) continue;
       source = &sequence;
       max_token_count = token_count;
@@ -44,7 +52,8 @@ PrefixCache::Match ComputedPrefixes::Find(TenantId tenant, std::span<const Token
   search(std::make_reverse_iterator(successor), sequences_.rend());
   search(successor, sequences_.end());
   if (source == nullptr) return {};
-  const auto pages = source->page_table.pages().first(DivideRoundingUp(max_token_count, kKvPagePositionCount));
+  const auto pages = source->page_table.pages().first(
+      DivideRoundingUp(max_token_count, kKvPagePositionCount));
   return {max_token_count, {pages.begin(), pages.end()}};
 }
 

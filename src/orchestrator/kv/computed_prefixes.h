@@ -10,7 +10,8 @@
 
 namespace moeserve {
 
-// The sequences that have completed their prefill, ordered by tenant and prompt.
+// The sequences that have completed their prefill, ordered by tenant and
+// prompt.
 class ComputedPrefixes {
  public:
   // Each does nothing if it is repeated.
@@ -20,7 +21,8 @@ class ComputedPrefixes {
   // Returns the longest prefix of `tokens`, billed or not, among the sequences
   // of `tenant` whose prompts are nearest to it. Other positions of its last
   // page may be changing.
-  PrefixCache::Match Find(TenantId tenant, std::span<const TokenId> tokens) const;
+  PrefixCache::Match Find(TenantId tenant,
+                          std::span<const TokenId> tokens) const;
 
  private:
   struct Key {

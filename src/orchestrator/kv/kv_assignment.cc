@@ -27,12 +27,15 @@ int CountNeededPositions(const Sequence& sequence) {
 }
 
 int CountMissingPositions(const Sequence& sequence) {
-  return CountNeededPositions(sequence) - sequence.page_table.GetReservedPositionCount();
+  return CountNeededPositions(sequence) -
+         sequence.page_table.GetReservedPositionCount();
 }
 
 KvAssignment::KvAssignment(const std::vector<std::weak_ptr<Sequence>>& holders,
                            int64_t position_capacity, TimePoint now)
-    : now_(now), free_count_(position_capacity), visit_count_(std::ssize(holders)) {
+    : now_(now),
+      free_count_(position_capacity),
+      visit_count_(std::ssize(holders)) {
   holders_.reserve(holders.size());
   for (const std::weak_ptr<Sequence>& entry : holders) {
     std::shared_ptr<Sequence> sequence = entry.lock();
@@ -45,7 +48,8 @@ KvAssignment::KvAssignment(const std::vector<std::weak_ptr<Sequence>>& holders,
     } else {
       tenant.position_count += position_count;
     }
-    holders_.push_back({std::move(sequence), &tenant, position_count, is_stopped});
+    holders_.push_back(
+        {std::move(sequence), &tenant, position_count, is_stopped});
   }
 }
 
@@ -68,7 +72,8 @@ bool KvAssignment::TryAssign(const Sequence& waiter, SequenceList& victims) {
     SetReclaimed(index, true);
     selected_indices.push_back(index);
   }
-  for (const int index : selected_indices) victims.push_back(holders_[index].sequence);
+  for (const int index : selected_indices)
+    victims.push_back(holders_[index].sequence);
   free_count_ -= missing_count;
   SetRanked(tenant, false);
   tenant.position_count += missing_count;
@@ -83,7 +88,8 @@ void KvAssignment::BuildIndex() {
     const Sequence& sequence = *holders_[index].sequence;
     // A replay gets at least one token from each admission.
     if (!holders_[index].is_stopped &&
-        !(sequence.request.is_accepted() && sequence.state == Sequence::State::kPrefilling)) {
+        !(sequence.request.is_accepted() &&
+          sequence.state == Sequence::State::kPrefilling)) {
       SetCandidate(index, true);
     }
   }
@@ -99,24 +105,30 @@ void KvAssignment::SetCandidate(int index, bool is_candidate) {
     SetMembership(holder.tenant->candidates[kExpired], candidate, is_candidate);
 }
 
-KvAssignment::Candidate KvAssignment::GetBestCandidate(const Tenant& tenant, CandidateKind kind) const {
+KvAssignment::Candidate KvAssignment::GetBestCandidate(
+    const Tenant& tenant, CandidateKind kind) const {
   const int index = tenant.candidates[kind].rbegin()->second;
   const Holder& holder = holders_[index];
-  return {(tenant.position_count - holder.position_count) / holder.sequence->account->weight, index};
+  return {(tenant.position_count - holder.position_count) /
+              holder.sequence->account->weight,
+          index};
 }
 
 void KvAssignment::SetRanked(const Tenant& tenant, bool is_ranked) {
   for (const CandidateKind kind : {kAny, kExpired}) {
     if (!tenant.candidates[kind].empty())
-      SetMembership(best_candidates_[kind], GetBestCandidate(tenant, kind), is_ranked);
+      SetMembership(best_candidates_[kind], GetBestCandidate(tenant, kind),
+                    is_ranked);
   }
 }
 
 void KvAssignment::SetReclaimed(int index, bool is_reclaimed) {
   const Holder& holder = holders_[index];
-  const int change = is_reclaimed ? holder.position_count : -holder.position_count;
+  const int change =
+      is_reclaimed ? holder.position_count : -holder.position_count;
   free_count_ += change;
-  if (holder.is_stopped) return SetMembership(stopped_indices_, index, !is_reclaimed);
+  if (holder.is_stopped)
+    return SetMembership(stopped_indices_, index, !is_reclaimed);
   SetRanked(*holder.tenant, false);
   SetCandidate(index, !is_reclaimed);
   holder.tenant->position_count -= change;
@@ -125,23 +137,31 @@ void KvAssignment::SetReclaimed(int index, bool is_reclaimed) {
 
 // Selects the permitted victim whose tenant would still hold the most for its
 // weight, and among equals the newest. Stopped sequences come first.
-int KvAssignment::SelectVictim(const Sequence& waiter, const Tenant& own_tenant) {
+int KvAssignment::SelectVictim(const Sequence& waiter,
+                               const Tenant& own_tenant) {
   ++visit_count_;
   if (!stopped_indices_.empty()) return *stopped_indices_.rbegin();
   const bool is_stream = !waiter.is_waiting();
   // Until a stream has used half of its growth, others may end in time.
-  if (is_stream && waiter.page_table.GetReservedPositionCount() - std::ssize(waiter.tokens) >= kGrowthPositionCount / 2) {
+  if (is_stream && waiter.page_table.GetReservedPositionCount() -
+                           std::ssize(waiter.tokens) >=
+                       kGrowthPositionCount / 2) {
     return -1;
   }
   BuildIndex();
   if (best_candidates_[kAny].empty()) return -1;
   const auto [usage, index] = *best_candidates_[kAny].rbegin();
-  if (is_stream || usage >= (own_tenant.position_count + CountMissingPositions(waiter)) / waiter.account->weight) {
+  if (is_stream ||
+      usage >= (own_tenant.position_count + CountMissingPositions(waiter)) /
+                   waiter.account->weight) {
     return index;
   }
-  if (!waiter.request.is_accepted() || now_ < waiter.arrival_time + kTimeSlice) return -1;
+  if (!waiter.request.is_accepted() || now_ < waiter.arrival_time + kTimeSlice)
+    return -1;
   // A tenant with memory takes turns among its own streams.
-  const auto& expired = own_tenant.position_count == 0 ? best_candidates_[kExpired] : own_tenant.candidates[kExpired];
+  const auto& expired = own_tenant.position_count == 0
+                            ? best_candidates_[kExpired]
+                            : own_tenant.candidates[kExpired];
   return expired.empty() ? -1 : expired.rbegin()->second;
 }
 

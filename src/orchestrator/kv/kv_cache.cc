@@ -44,7 +44,7 @@ void KvCache::PageTable::AdoptPrefix(PrefixCache::Match match) {
   prefix_position_count_ = match.token_count;
   if (match.token_count % kKvPagePositionCount != 0) {
     if (KvPage copy = cache_.TryAllocatePage(
-        std::span(match.pages).first(match.pages.size() - 1))) {
+            std::span(match.pages).first(match.pages.size() - 1))) {
       cache_.pool_->CopyPage(match.pages.back().get(), copy.get());
       match.pages.back() = std::move(copy);
     }
@@ -73,7 +73,9 @@ KvCache::KvCache(std::unique_ptr<KvPagePool> pool, size_t prefix_cache_bytes)
 
 int64_t KvCache::GetPositionCapacity() const {
   // Without an unreserved page, AdoptPrefix() may empty the prefix cache.
-  return int64_t{std::max(pool_->page_capacity() - 1, pool_->min_page_count())} * kKvPagePositionCount;
+  return int64_t{
+             std::max(pool_->page_capacity() - 1, pool_->min_page_count())} *
+         kKvPagePositionCount;
 }
 
 double KvCache::GetReservedFraction() const {

@@ -89,20 +89,29 @@ TEST(KvPagePoolTest, PrefaultsLastSlabOnlyUpToTheMemoryLimit) {
 
 TEST(KvPagePoolTest, StaysWithinEveryLimitThatHoldsAContextAndAPage) {
   // The pages of `standard` and of `large`.
-  for (const KvPageShape shape : {KvPageShape{24, 8448}, KvPageShape{96, 8704}}) {
-    for (int context_page_count = 61; context_page_count <= 65; ++context_page_count) {
+  for (const KvPageShape shape :
+       {KvPageShape{24, 8448}, KvPageShape{96, 8704}}) {
+    for (int context_page_count = 61; context_page_count <= 65;
+         ++context_page_count) {
       const size_t limit = (context_page_count + 1) * shape.GetByteSize();
       const auto pool = *KvPagePool::Create(shape, limit, context_page_count);
       std::vector<KvPage> pages = {pool->AllocateAfter(nullptr)};
       const std::vector<std::byte> source(shape.GetArrayByteSize(1));
-      while (KvPage page = pool->AllocateAfter(pages.back().get())) pages.push_back(std::move(page));
-      for (const KvPage& page : pages) pool->CopyPage(source.data(), page.get());
+      while (KvPage page = pool->AllocateAfter(pages.back().get()))
+        pages.push_back(std::move(page));
+      for (const KvPage& page : pages)
+        pool->CopyPage(source.data(), page.get());
 
-      const size_t span_size = RoundUp(pages.back().get() - pages[0].get() + (shape.block_count - 1) * shape.GetBlockStride() + shape.block_size, kHugePageSize);
+      const size_t span_size =
+          RoundUp(pages.back().get() - pages[0].get() +
+                      (shape.block_count - 1) * shape.GetBlockStride() +
+                      shape.block_size,
+                  kHugePageSize);
       std::vector<unsigned char> residency(span_size / kOsPageSize);
       ASSERT_EQ(mincore(pages[0].get(), span_size, residency.data()), 0);
       EXPECT_GE(pages.size(), context_page_count);
-      EXPECT_LE(std::ranges::count(residency, 1) * kOsPageSize, RoundUp(limit, kHugePageSize));
+      EXPECT_LE(std::ranges::count(residency, 1) * kOsPageSize,
+                RoundUp(limit, kHugePageSize));
       EXPECT_LE(pool->GetResidentBytes(), RoundUp(limit, kHugePageSize));
     }
   }
@@ -110,7 +119,8 @@ TEST(KvPagePoolTest, StaysWithinEveryLimitThatHoldsAContextAndAPage) {
 
 TEST(KvCacheTest, PoolOfOneContextAdoptsAPartialPageWithoutACopy) {
   constexpr int kPositionCount = kPageCapacity * kKvPagePositionCount - 1;
-  KvCache cache(*KvPagePool::Create({1, kPageSize}, 0, kPageCapacity), 4 * kPageCapacity * kPageSize);
+  KvCache cache(*KvPagePool::Create({1, kPageSize}, 0, kPageCapacity),
+                4 * kPageCapacity * kPageSize);
   const std::vector<TokenId> tokens(kPositionCount);
   KvCache::PageTable table(cache, kPositionCount);
   ASSERT_TRUE(table.TryReserve(kPositionCount));

@@ -58,7 +58,8 @@ bool KvMemoryManager::TryAdmit(const std::shared_ptr<Sequence>& sequence,
   if (!sequence->has_memory() &&
       (has_waiters() || !TryReserve(sequence, now))) {
     sequence->TransitionTo(SequenceState::kAwaitingMemory);
-    if (sequence->request.is_accepted()) waiting_replays_.insert(sequence.get());
+    if (sequence->request.is_accepted())
+      waiting_replays_.insert(sequence.get());
     AddWaiter(sequence);
     ServeWaiters(now);
     if (!sequence->has_memory()) return false;
@@ -75,17 +76,20 @@ bool KvMemoryManager::TryReserveForTransfer(
 
 void KvMemoryManager::RecordToken(const std::shared_ptr<Sequence>& sequence) {
   visit_credit_ += kVisitsPerToken;
-  if (sequence->state == SequenceState::kPrefilling) computed_prefixes_.Add(sequence);
+  if (sequence->state == SequenceState::kPrefilling)
+    computed_prefixes_.Add(sequence);
 }
 
 void KvMemoryManager::AddWaiter(const std::shared_ptr<Sequence>& sequence) {
-  if (waiting_sequences_.insert(sequence.get()).second) waiters_.push_back({sequence});
+  if (waiting_sequences_.insert(sequence.get()).second)
+    waiters_.push_back({sequence});
 }
 
 void KvMemoryManager::RemoveServedWaiters() {
   std::erase_if(waiters_, [this](const Waiter& waiter) {
     const Sequence& sequence = *waiter.sequence;
-    if (!sequence.is_stopped() && CountMissingPositions(sequence) > 0) return false;
+    if (!sequence.is_stopped() && CountMissingPositions(sequence) > 0)
+      return false;
     waiting_sequences_.erase(&sequence);
     return true;
   });
@@ -160,7 +164,8 @@ void KvMemoryManager::ServeWaiters(TimePoint now) {
   }
   visit_count_ += assignment.visit_count();
   RemoveServedWaiters();
-  RemoveFormerHolders();  // A victim that is not yet admitted may reserve again.
+  RemoveFormerHolders();  // A victim that is not yet admitted may reserve
+                          // again.
 }
 
 // A sequence that is finished or not yet admitted loses only its pages.
@@ -192,7 +197,8 @@ int64_t KvMemoryManager::CountFreePositions(
     int64_t queued_position_count) const {
   const int64_t free_count =
       GetMaxPositionCount() - load_.position_count - queued_position_count;
-  return waiting_replays_.empty() ? free_count : std::min<int64_t>(0, free_count);
+  return waiting_replays_.empty() ? free_count
+                                  : std::min<int64_t>(0, free_count);
 }
 
 void KvMemoryManager::RemoveFormerHolders() {

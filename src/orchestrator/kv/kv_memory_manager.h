@@ -43,7 +43,8 @@ class KvMemoryManager {
   void RecordToken(const std::shared_ptr<Sequence>& sequence);
 
   // As ComputedPrefixes::Find().
-  PrefixCache::Match FindComputedPrefix(TenantId tenant, std::span<const TokenId> tokens) const {
+  PrefixCache::Match FindComputedPrefix(TenantId tenant,
+                                        std::span<const TokenId> tokens) const {
     return computed_prefixes_.Find(tenant, tokens);
   }
 
@@ -53,8 +54,8 @@ class KvMemoryManager {
                        TimePoint now);
 
   // Gives memory to the waiters that can have it. A pass reads every holder and
-  // waiter, so with hundreds of them it runs only after a proportional number of
-  // calls and tokens, or after ReleaseUnusedMemory().
+  // waiter, so with hundreds of them it runs only after a proportional number
+  // of calls and tokens, or after ReleaseUnusedMemory().
   void ServeWaiters(TimePoint now);
   bool has_waiters() const { return !waiters_.empty(); }
 

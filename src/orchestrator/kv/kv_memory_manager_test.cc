@@ -128,7 +128,9 @@ TEST_F(KvMemoryManagerTest, FinishedSequenceLosesOnlyItsPages) {
 
 TEST_F(KvMemoryManagerTest, VisitsPerTokenDoNotGrowWithStreamsOrTenants) {
   for (const int stream_count : {2'000, 20'000}) {
-    KvCache cache(*KvPagePool::Create({1, kOsPageSize}, stream_count * 2 * kOsPageSize), 0);
+    KvCache cache(
+        *KvPagePool::Create({1, kOsPageSize}, stream_count * 2 * kOsPageSize),
+        0);
     int preemption_count = 0;
     KvMemoryManager memory(cache, /*headroom=*/0, [&](Sequence& victim) {
       ++preemption_count;
@@ -138,7 +140,9 @@ TEST_F(KvMemoryManagerTest, VisitsPerTokenDoNotGrowWithStreamsOrTenants) {
     std::vector<std::shared_ptr<Sequence>> streams;
     for (int index = 0; index < stream_count * 9 / 10; ++index) {
       const auto& stream = streams.emplace_back(std::make_shared<Sequence>(
-          SequenceRequest{.tenant = index / 2, .generation = {.prompt = {1}, .max_tokens = 1000}}, cache));
+          SequenceRequest{.tenant = index / 2,
+                          .generation = {.prompt = {1}, .max_tokens = 1000}},
+          cache));
       stream->account = fair_queue_.GetAccount(stream->request.tenant, 1);
       stream->TransitionTo(Sequence::State::kQueued);
       ASSERT_TRUE(memory.TryAdmit(stream, now_));
@@ -166,9 +170,12 @@ TEST_F(KvMemoryManagerTest, VisitsPerTokenDoNotGrowWithStreamsOrTenants) {
 TEST_F(KvMemoryManagerTest, FindsTheComputedPrefixOfAnOutputAmongOtherPrompts) {
   std::vector<std::shared_ptr<Sequence>> sequences;
   for (const auto& [tenant, prompt, output] :
-       std::vector<std::tuple<TenantId, TokenId, TokenId>>{{1, 4, 7}, {1, 5, 7}, {1, 5, 8}, {1, 6, 7}, {2, 5, 9}}) {
+       std::vector<std::tuple<TenantId, TokenId, TokenId>>{
+           {1, 4, 7}, {1, 5, 7}, {1, 5, 8}, {1, 6, 7}, {2, 5, 9}}) {
     const auto& sequence = sequences.emplace_back(std::make_shared<Sequence>(
-        SequenceRequest{.tenant = tenant, .generation = {.prompt = {3, prompt}, .max_tokens = 9}}, kv_cache_));
+        SequenceRequest{.tenant = tenant,
+                        .generation = {.prompt = {3, prompt}, .max_tokens = 9}},
+        kv_cache_));
     sequence->account = fair_queue_.GetAccount(tenant, 1);
     sequence->TransitionTo(Sequence::State::kQueued);
     ASSERT_TRUE(memory_.TryAdmit(sequence, now_));
@@ -177,7 +184,8 @@ TEST_F(KvMemoryManagerTest, FindsTheComputedPrefixOfAnOutputAmongOtherPrompts) {
     memory_.RecordToken(sequence);
     sequence->tokens.insert(sequence->tokens.end(), {output, 1});
   }
-  const auto count_tokens = [&](TenantId tenant, const std::vector<TokenId>& tokens) {
+  const auto count_tokens = [&](TenantId tenant,
+                                const std::vector<TokenId>& tokens) {
     return memory_.FindComputedPrefix(tenant, tokens).token_count;
   };
 

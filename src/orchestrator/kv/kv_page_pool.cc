@@ -33,10 +33,12 @@ absl::StatusOr<std::unique_ptr<KvPagePool>> KvPagePool::Create(
       new KvPagePool(shape, memory_limit, min_page_count));
   // A partial group spans the addresses of a whole one, so huge pages would
   // make all of it resident.
-  const auto page_size = pool->page_capacity_ % kKvGroupPageCount == 0 ? MappedMemory::PageSize::kHuge : MappedMemory::PageSize::kSmall;
-  ASSIGN_OR_RETURN(pool->memory_,
-                   MappedMemory::Reserve(pool->slabs_.size() * pool->slab_size_,
-page_size));
+  const auto page_size = pool->page_capacity_ % kKvGroupPageCount == 0
+                             ? MappedMemory::PageSize::kHuge
+                             : MappedMemory::PageSize::kSmall;
+  ASSIGN_OR_RETURN(
+      pool->memory_,
+      MappedMemory::Reserve(pool->slabs_.size() * pool->slab_size_, page_size));
   return pool;
 }
 
@@ -46,7 +48,8 @@ KvPagePool::KvPagePool(KvPageShape shape, size_t memory_limit,
       min_page_count_(min_page_count),
       slab_size_(RoundUp(kMinPagesPerSlab * page_size(), kHugePageSize)),
       pages_per_slab_(RoundDownToGroups(slab_size_ / page_size())),
-      page_capacity_(RoundDownToGroups(memory_limit * pages_per_slab_ / slab_size_)) {
+      page_capacity_(
+          RoundDownToGroups(memory_limit * pages_per_slab_ / slab_size_)) {
   if (page_capacity_ < min_page_count) {
     slab_size_ = RoundUp(shape.GetArrayByteSize(min_page_count), kHugePageSize);
     pages_per_slab_ = RoundUp(min_page_count, kKvGroupPageCount);
@@ -68,7 +71,8 @@ KvPage KvPagePool::Allocate() {
 KvPage KvPagePool::AllocateAfter(const std::byte* previous_page) {
   if (previous_page != nullptr) {
     const int next_index = GetPageIndex(previous_page) + 1;
-    if (next_index % kKvGroupPageCount != 0 && next_index < page_capacity_ && !IsUsed(next_index))
+    if (next_index % kKvGroupPageCount != 0 && next_index < page_capacity_ &&
+        !IsUsed(next_index))
       return AllocateAt(next_index);
   }
   const int page_index = GetLowestEmptyGroup() * kKvGroupPageCount;

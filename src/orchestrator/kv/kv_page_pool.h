@@ -23,8 +23,8 @@ using KvPage = std::shared_ptr<std::byte>;
 // thread-safe; must outlive its pages.
 class KvPagePool {
  public:
-  // The capacity is what `memory_limit` holds in whole slabs and groups. If that
-  // is below `min_page_count`, one slab has exactly those pages.
+  // The capacity is what `memory_limit` holds in whole slabs and groups. If
+  // that is below `min_page_count`, one slab has exactly those pages.
   static absl::StatusOr<std::unique_ptr<KvPagePool>> Create(
       KvPageShape shape, size_t memory_limit, int min_page_count = 0);
 
