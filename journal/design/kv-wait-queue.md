@@ -19,7 +19,7 @@ Five seeded simulations (one machine, shared VMs with a loss, two short of memor
 - **Claims.** A victim's pages stay pinned while a cohort uses them. Its preemptor goes to the front until they are free. A `PagePin` in each segment replaces a test of `use_count()`.
 - **Time slices.** An order alone bounds no wait: a stream of 1,800 tokens holds its memory for 90 s. A replay that has waited 3 s preempts streams that have run for 3 s.
 - **The gateway waits** up to the stall timeout, not the recovery timeout, while the replay's orchestrator reports that it lacks memory. With *n* times more
-  demand than memory, a turn comes every 3*n* s, so only over 30 times can still fail a stream.
+  demand than memory, a turn comes every 3*n* s, and [reports of progress](../bugs/serving/prefill-is-not-progress.md) restart that timeout.
 
 Rejected without building: reserving `max_tokens` refuses ordinary chats, which omit it. Keeping preempted sequences on their orchestrator would hide them from another that has memory.
 

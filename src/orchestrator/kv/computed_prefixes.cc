@@ -29,6 +29,14 @@ void ComputedPrefixes::Remove(const Sequence& sequence) {
     sequences_.erase(entry.mapped());
 }
 
+void ComputedPrefixes::RemoveUnreferenced() {
+  std::erase_if(sequences_, [this](const auto& entry) {
+    if (entry.second.use_count() > 1) return false;
+    entries_.erase(entry.second.get());
+    return true;
+  });
+}
+
 PrefixCache::Match ComputedPrefixes::Find(
     TenantId tenant, std::span<const TokenId> tokens) const {
   const Sequence* source = nullptr;

@@ -17,6 +17,8 @@ class ComputedPrefixes {
   // Each does nothing if it is repeated.
   void Add(const std::shared_ptr<Sequence>& sequence);
   void Remove(const Sequence& sequence);
+  // Removes the sequences whose owners are gone without a release.
+  void RemoveUnreferenced();
 
   // Returns the longest prefix of `tokens`, billed or not, among the sequences
   // of `tenant` whose prompts are nearest to it. Other positions of its last

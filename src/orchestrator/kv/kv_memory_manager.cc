@@ -209,6 +209,7 @@ void KvMemoryManager::RemoveFormerHolders() {
 }
 
 void KvMemoryManager::ReleaseUnusedMemory(TimePoint now, bool is_idle) {
+  computed_prefixes_.RemoveUnreferenced();
   for (const std::weak_ptr<Sequence>& entry : holders_) {
     const std::shared_ptr<Sequence> sequence = entry.lock();
     if (sequence && sequence->finish_time <= now - kUnbilledPageLifetime) {
