@@ -87,6 +87,14 @@ CommandAction ConfigureGateway(CLI::App& app) {
   AddByteSizeFlag(
       app, "--max-tenant-payload-size", options.ledger.max_tenant_payload_bytes,
       "Prompts and parameters that one tenant may have in the ledger");
+  AddByteSizeFlag(
+      app, "--max-total-payload-size", options.ledger.max_total_payload_bytes,
+      "Prompts and parameters that all tenants may have in the ledger");
+  app.add_option("--max-tenant-daily-requests",
+                 options.ledger.max_tenant_daily_requests,
+                 "Request records that one tenant may add in a UTC day")
+      ->capture_default_str()
+      ->transform(RequireRange<int64_t>(1, 1'000'000'000'000));
   AddEndpointFlag(app, "--shared-listen", options.shared_listen,
                   "A second address for clients, whose connections the kernel "
                   "divides among this user's gateways on this machine");

@@ -1,10 +1,14 @@
-"""A tenant cannot store more payload bytes in the ledger than --max-tenant-payload-size."""
+"""The limits on the payload bytes and the records that tenants store in the ledger."""
 
 from harness.ledger import get_ledger
 from harness.program import wait_until
 
 STOP_STRINGS = [f"{index:x}" * 256 for index in range(16)]
 BODY = {"prompt": "Hi", "max_tokens": 1, "seed": 1, "stop": STOP_STRINGS}
+
+
+def wait_for_roll_up(ledger, table):
+    wait_until(lambda: ledger.run_sql(f"SELECT count(*) FROM {table}") == ["0"], "the roll-up")
 
 
 def test_tenant_at_its_limit_gets_429_until_its_payloads_expire(start_cluster):
@@ -15,8 +19,7 @@ def test_tenant_at_its_limit_gets_429_until_its_payloads_expire(start_cluster):
     for index in range(7):
         cluster.make_client(gateway=index % 2).complete(BODY).parse_json()
     ledger = get_ledger(cluster)
-    wait_until(lambda: ledger.run_sql("SELECT count(*) FROM payload_changes") == ["0"],
-               "the totals")
+    wait_for_roll_up(ledger, "payload_changes")
 
     refusal = client.complete(BODY | {"prompt": ["Hi", "Ho"]})
 
@@ -42,6 +45,40 @@ def test_burst_between_two_maintenance_runs_keeps_the_limit(start_cluster):
     statuses = [client.complete(BODY).status for _ in range(10)]
 
     assert statuses == [200] * 8 + [429] * 2
+
+
+def test_large_tenant_is_refused_first_at_the_total_limit(start_cluster):
+    cluster = start_cluster(gateway_flag="--max-total-payload-size=80KiB")
+    ledger = get_ledger(cluster)
+
+    def fill_share(client):
+        for count in range(20):
+            wait_for_roll_up(ledger, "payload_changes")
+            response = client.complete(BODY | {"prompt": ["Hi"] * 8})
+            if response.status != 200:
+                assert "--max-total-payload-size" in response.parse_json(429)["error"]["message"]
+                return count
+
+    # Each array counts as about 13 KiB. The first tenant gets half, and the second half of the rest.
+    assert [fill_share(cluster.make_client(tenant=index)) for index in range(2)] == [3, 2]
+
+
+def test_tenant_is_refused_at_its_daily_limit(start_cluster):
+    cluster = start_cluster(gateway_flag="--max-tenant-daily-requests=3")
+    client, ledger = cluster.make_client(), get_ledger(cluster)
+    client.complete(BODY | {"prompt": ["Hi"] * 3}).parse_json()
+    wait_for_roll_up(ledger, "usage_deltas")
+    # The day may end during the test.
+    ledger.run_sql("""INSERT INTO usage_rollups
+        SELECT span_seconds, tenant_id, start_time + 86400, requests, 0, 0, 0, 0
+        FROM usage_rollups WHERE span_seconds = 86400""")
+
+    refusal = client.complete(BODY).parse_json(429)["error"]
+
+    assert "--max-tenant-daily-requests" in refusal["message"] and refusal["retryable"]
+    cluster.make_client(tenant=1).complete(BODY).parse_json()
+    ledger.run_sql("UPDATE usage_rollups SET start_time = start_time - 3 * 86400")
+    client.complete(BODY).parse_json()
 
 
 def test_array_stores_its_parameters_once_and_is_repeated_from_them(cluster):

@@ -9,7 +9,6 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import count_expert_calls
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import NO_ADMISSION_LIMITS, wait_for_health, wait_for_status
 from harness.program import run_moeserve, wait_until
 from harness.replication import open_session
@@ -108,9 +107,8 @@ def test_monthly_cap_refuses_without_a_retry_hint(cluster):
     assert response.headers["x-should-retry"] == "false" and "retry-after" not in response.headers
     assert client.get_json("/v1/usage")["expert_calls"] > 0
     admin = cluster.make_admin_client()
-    wait_until(lambda: admin.get_json("/admin/tenants/capped")["state"] == "cap_reached",
-               "the state cap_reached", timeout=15)
     settings = admin.get_json("/admin/tenants/capped")
+    assert settings["state"] == "cap_reached"
     admin.request("PUT", "/admin/tenants/capped", settings | {"monthly_expert_calls": 10**9})
     assert client.complete(BODY).status == 200
 
@@ -222,7 +220,6 @@ def test_harmful_durations_are_refused(cluster, flag, expected_text):
     assert result.returncode != 0 and expected_text in result.stderr
 
 
-@mark_known_issue("maintenance updates `state`, up to 4 s after the ledger has refused a request")
 def test_state_is_cap_reached_as_soon_as_a_request_is_refused(cluster):
     admin = cluster.make_admin_client()
     states = []
@@ -232,5 +229,4 @@ def test_state_is_cap_reached_as_soon_as_a_request_is_refused(cluster):
         wait_for_status(client, BODY, 429)
         states.append(admin.get_json(f"/admin/tenants/spent-{index}")["state"])
 
-    with check_known_issue():
-        assert set(states) == {"cap_reached"}
+    assert set(states) == {"cap_reached"}

@@ -43,6 +43,10 @@ struct LedgerOptions : RetentionPolicy {
   // Accept() fails with ResourceExhausted while the tenant's stored payloads
   // have this size.
   size_t max_tenant_payload_bytes = size_t{8} << 30;
+  // The same while they have the size that all tenants leave of this one,
+  size_t max_total_payload_bytes = size_t{64} << 30;
+  // and once this many of its requests of the UTC day have ended.
+  int64_t max_tenant_daily_requests = 100'000'000;
 };
 
 // A gateway's client of the ledger in PostgreSQL. Use it only on `event_loop`;

@@ -276,7 +276,7 @@ TEST_F(MaintenanceTest, PayloadLimitCountsEachRequestOfABurstAndWholeArrays) {
     std::vector<AcceptItem> items;
     items.reserve(continuations.size());
     for (const bool continues_group : continuations)
-      items.push_back({MakeRequest(), 0, 4000, continues_group});
+      items.push_back({MakeRequest(), 0, {4000}, continues_group});
     const auto claims = AcceptRequests(/*lease_id=*/1, *connection_, items);
     return std::ranges::count_if(
         claims.value(), [](const auto& claim) { return !!claim->ownership; });

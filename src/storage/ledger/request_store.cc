@@ -275,6 +275,16 @@ absl::Status CheckClaimRefusal(const Claim& claim) {
         "its "
         "resume window");
   }
+  if (claim.record.error.code == "total_payload_limit") {
+    return absl::ResourceExhaustedError(
+        "the tenant's stored prompts and parameters have reached its share of "
+        "--max-total-payload-size; each request's are deleted at the end of "
+        "its resume window");
+  }
+  if (claim.record.error.code == "request_limit") {
+    return absl::ResourceExhaustedError(
+        "the tenant has reached --max-tenant-daily-requests for this UTC day");
+  }
   return absl::UnauthenticatedError("the API key is invalid or revoked");
 }
 
@@ -284,6 +294,7 @@ BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
   const std::vector<SplitPayload> payloads = SplitPayloads(items);
   std::vector<IndexedPrompt> prompts(items.size());
   std::ranges::transform(items, prompts.begin(), IndexPrompt);
+  const StorageLimits& limits = items.front().limits;
   Parameters parameters;
   parameters.Add(lease_id)
       .AddArray(items, &NewRequest::id)
@@ -311,14 +322,16 @@ BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
       .AddArray(items, &NewRequest::key_id)
       .AddArray(items, &NewRequest::max_tokens)
       .AddArray(items, &NewRequest::should_retain_output)
-      .AddArray(items, &AcceptItem::max_tenant_payload_bytes)
+      .AddArray(std::span(&limits, 1), &StorageLimits::max_tenant_payload_bytes)
       .AddArray(payloads, &SplitPayload::shared_id)
       .AddArray(payloads, &SplitPayload::suffix)
       .AddArray(prompts, &IndexedPrompt::page_hashes)
       .AddArray(prompts, &IndexedPrompt::stem)
       .AddArray(prompts, &IndexedPrompt::suffix)
       .AddArray(items, &NewRequest::choice_count)
-      .AddArray(items, &AcceptItem::continues_group);
+      .AddArray(items, &AcceptItem::continues_group)
+      .Add(limits.max_total_payload_bytes)
+      .Add(limits.max_tenant_daily_requests);
   ASSIGN_OR_RETURN(auto claims,
                    CallBatchFunction(connection, "accept_requests", parameters,
                                      items.size(), kClaimColumns));

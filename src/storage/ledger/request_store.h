@@ -21,10 +21,17 @@ namespace moeserve {
 // Identifies one Ledger object, the owner of the requests that it claims.
 using LeaseId = int64_t;
 
+// See LedgerOptions.
+struct StorageLimits {
+  std::optional<int64_t> max_tenant_payload_bytes;
+  std::optional<int64_t> max_total_payload_bytes;
+  std::optional<int64_t> max_tenant_daily_requests;
+};
+
 // A `claim_id` is random and identifies one attempt to become the owner.
 struct AcceptItem : NewRequest {
   int64_t claim_id = 0;
-  std::optional<int64_t> max_tenant_payload_bytes;  // See LedgerOptions.
+  StorageLimits limits;  // Those of a batch's first item apply.
   bool continues_group = false;  // It is not the first prompt of an array.
 };
 
