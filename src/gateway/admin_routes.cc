@@ -138,7 +138,18 @@ absl::Status HandleListTenants(Ledger& ledger, const HttpCall& call) {
 
 absl::Status HandleGetTenant(Ledger& ledger, const HttpCall& call) {
   ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
-  call.exchange->SendResponse({.body = json::serialize(FormatTenant(tenant))});
+  const auto send_tenant = [exchange = call.exchange](const Tenant& tenant) {
+    exchange->SendResponse({.body = json::serialize(FormatTenant(tenant))});
+  };
+  if (tenant.monthly_expert_calls == kUnlimited || tenant.is_cap_reached) {
+    send_tenant(tenant);
+    return absl::OkStatus();
+  }
+  // A refusal may just have set the state. In an outage, the copy answers.
+  ledger.WaitForCurrentTenants(
+      [&ledger, call, tenant, send_tenant](const absl::Status& /*status*/) {
+        send_tenant(FindTenant(ledger, call).value_or(tenant));
+      });
   return absl::OkStatus();
 }
 

@@ -48,7 +48,7 @@ def test_burst_between_two_maintenance_runs_keeps_the_limit(start_cluster):
 
 
 def test_large_tenant_is_refused_first_at_the_total_limit(start_cluster):
-    cluster = start_cluster(gateway_flag="--max-total-payload-size=80KiB")
+    cluster = start_cluster(gateway_flag="--max-total-payload-size=72KiB")
     ledger = get_ledger(cluster)
 
     def fill_share(client):
@@ -59,7 +59,7 @@ def test_large_tenant_is_refused_first_at_the_total_limit(start_cluster):
                 assert "--max-total-payload-size" in response.parse_json(429)["error"]["message"]
                 return count
 
-    # Each array counts as about 13 KiB. The first tenant gets half, and the second half of the rest.
+    # An array counts as 13 KiB. The first tenant passes 36 KiB, and the second half of the rest.
     assert [fill_share(cluster.make_client(tenant=index)) for index in range(2)] == [3, 2]
 
 

@@ -26,7 +26,9 @@ ClaimWriter::ClaimWriter(boost::asio::io_context& event_loop,
                          const LedgerOptions& options,
                          prometheus::Registry& metrics, LeaseId lease_id,
                          Spool& spool, RequestOwner& owner, Ledger::Relay relay)
-    : max_tenant_payload_bytes_(options.max_tenant_payload_bytes),
+    : storage_limits_{options.max_tenant_payload_bytes,
+                      options.max_total_payload_bytes,
+                      options.max_tenant_daily_requests},
       owner_(owner),
       duration_histogram_(AddHistogram(
           metrics, "ledger_claim_duration_seconds",
@@ -42,8 +44,8 @@ void ClaimWriter::Accept(NewRequest request, LedgerCallback<Claim> callback) {
   const RequestReference reference{request.tenant_id, request.id,
                                    GenerateClaimId()};
   AddClaim(accepts_,
-           AcceptItem{std::move(request), reference.claim_id,
-                      max_tenant_payload_bytes_, accepts_.has_group_item()},
+           AcceptItem{std::move(request), reference.claim_id, storage_limits_,
+                      accepts_.has_group_item()},
            reference, std::move(callback));
 }
 

@@ -58,7 +58,7 @@ class ClaimWriter {
                 LedgerCallback<Claim> callback);
   void RecordAcceptResult(const absl::Status& status);
 
-  const size_t max_tenant_payload_bytes_;
+  const StorageLimits storage_limits_;
   RequestOwner& owner_;
   prometheus::Histogram& duration_histogram_;
   postgres::Worker worker_;

@@ -31,7 +31,7 @@ struct StorageLimits {
 // A `claim_id` is random and identifies one attempt to become the owner.
 struct AcceptItem : NewRequest {
   int64_t claim_id = 0;
-  StorageLimits limits;  // Those of a batch's first item apply.
+  StorageLimits limits;          // Those of a batch's first item apply.
   bool continues_group = false;  // It is not the first prompt of an array.
 };
 

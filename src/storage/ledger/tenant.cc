@@ -130,16 +130,23 @@ boost::json::object ConvertTenantToJson(const Tenant& tenant) {
 
 void TenantDirectory::SetTenant(Tenant tenant,
                                 std::vector<std::string> key_hashes) {
+  const auto known = index_->by_id.find(tenant.id);
+  if (known != index_->by_id.end() &&
+      index_->key_hashes[known->second] == key_hashes) {
+    tenants_[known->second] = std::move(tenant);
+    return;
+  }
+  if (index_.use_count() > 1) index_ = std::make_shared<Index>(*index_);
   const size_t index =
-      index_by_id_.try_emplace(tenant.id, tenants_.size()).first->second;
-  tenants_.resize(index_by_id_.size());
-  key_hashes_.resize(index_by_id_.size());
-  for (const std::string& key_hash : key_hashes_[index])
-    index_by_key_hash_.erase(key_hash);
+      index_->by_id.try_emplace(tenant.id, tenants_.size()).first->second;
+  tenants_.resize(index_->by_id.size());
+  index_->key_hashes.resize(index_->by_id.size());
+  for (const std::string& key_hash : index_->key_hashes[index])
+    index_->by_key_hash.erase(key_hash);
   for (const std::string& key_hash : key_hashes)
-    index_by_key_hash_[key_hash] = index;
+    index_->by_key_hash[key_hash] = index;
   tenants_[index] = std::move(tenant);
-  key_hashes_[index] = std::move(key_hashes);
+  index_->key_hashes[index] = std::move(key_hashes);
 }
 
 const Tenant* TenantDirectory::FindByApiKey(std::string_view api_key) const {
@@ -148,8 +155,9 @@ const Tenant* TenantDirectory::FindByApiKey(std::string_view api_key) const {
 
 const Tenant* TenantDirectory::FindByKeyHash(
     const std::string& key_hash) const {
-  const auto entry = index_by_key_hash_.find(key_hash);
-  return entry == index_by_key_hash_.end() ? nullptr : &tenants_[entry->second];
+  const auto entry = index_->by_key_hash.find(key_hash);
+  return entry == index_->by_key_hash.end() ? nullptr
+                                            : &tenants_[entry->second];
 }
 
 const Tenant* TenantDirectory::FindByName(std::string_view name) const {

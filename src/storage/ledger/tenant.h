@@ -3,6 +3,7 @@
 
 #include <boost/json/object.hpp>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -97,14 +98,20 @@ class TenantDirectory {
   const std::vector<Tenant>& tenants() const { return tenants_; }
   // Has an element for each of tenants().
   const std::vector<std::vector<std::string>>& key_hashes() const {
-    return key_hashes_;
+    return index_->key_hashes;
   }
 
  private:
+  struct Index {
+    std::vector<std::vector<std::string>> key_hashes;
+    absl::flat_hash_map<TenantId, size_t> by_id;
+    absl::flat_hash_map<std::string, size_t> by_key_hash;
+  };
+
   std::vector<Tenant> tenants_;
-  std::vector<std::vector<std::string>> key_hashes_;
-  absl::flat_hash_map<TenantId, size_t> index_by_id_;
-  absl::flat_hash_map<std::string, size_t> index_by_key_hash_;
+  // Copies share it until a tenant is added or a key changes, so that a change
+  // of settings or of the state copies little.
+  std::shared_ptr<Index> index_ = std::make_shared<Index>();
 };
 
 }  // namespace moeserve

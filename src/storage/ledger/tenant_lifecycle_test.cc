@@ -121,6 +121,21 @@ TEST_F(TenantLifecycleTest, DeletionThatCommitsLongAfterItsStartIsPurged) {
       [&] { return QueryInteger("SELECT count(*) FROM payloads") == 0; }));
 }
 
+TEST(TenantDirectoryTest, CopiesShareTheirKeysUntilOneChanges) {
+  TenantDirectory original;
+  original.SetTenant({.id = 1}, {"old"});
+  TenantDirectory copy = original;
+
+  copy.SetTenant({.id = 1, .is_cap_reached = true}, {"old"});
+  EXPECT_EQ(&copy.key_hashes(), &original.key_hashes());
+  EXPECT_TRUE(copy.FindByKeyHash("old")->is_cap_reached);
+  copy.SetTenant({.id = 1}, {"new"});
+
+  EXPECT_EQ(copy.FindByKeyHash("old"), nullptr);
+  EXPECT_EQ(original.FindByKeyHash("new"), nullptr);
+  EXPECT_FALSE(original.FindByKeyHash("old")->is_cap_reached);
+}
+
 TEST_F(TenantLifecycleTest, RefreshReadsOnlyChangesUnlessTheVersionIsUnknown) {
   ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
   for (const char* name : {"b", "c", "d"})
