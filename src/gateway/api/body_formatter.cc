@@ -69,7 +69,7 @@ void BodyFormatter::FormatResponsesBody() {
   decoded_token_count_ += output.token_count;
   section_.text() = ResponsesApiFormatter(*output.request, options_, header_)
                         .FormatBody(choice, usage_);
-  AppendTokenOffsets(choice, section_.text(), 0, "text",
+  AppendTokenOffsets(choice, section_.text(), 0, "text", /*echo_size=*/0,
                      section_.token_offsets());
 }
 
@@ -85,9 +85,10 @@ void BodyFormatter::FormatChoice(int index) {
       prompt_->ReadPromptLogprobs(output.get_token(0));
   }
   choice_ = DecodeChoice(tokenizer_, request, output.get_token, position_,
-                         output.token_count, prompt_->echoed_text());
+                         output.token_count);
   const int position_count = choice_.prefix_sizes.size();
   position_ += position_count;
+  // An echoed token may have no text, so the size of a piece is no bound.
   decoded_token_count_ +=
       position_count + (options_.echo ? request.prompt.size() : 0);
 
@@ -97,15 +98,20 @@ void BodyFormatter::FormatChoice(int index) {
   AppendJsonInteger(index, text);
   text += options_.is_chat ? R"(,"message":{"role":"assistant","content":)"
                            : R"(,"text":)";
+  size_t echo_size = 0;
   if (choice_.has_content()) {
-    AppendJsonString(choice_.text, text);
+    const size_t text_start = text.append(1, '"').size();
+    if (position_count > 0) prompt_->AppendEchoedText(section_);
+    echo_size = text.size() - text_start;
+    AppendEscapedText(choice_.text, text);
+    text += '"';
   } else {
     text += "null";
   }
   text += FormatToolCallsField(MakeChoiceId(header_.id, choice_index),
                                choice_.tool_calls);
   AppendTokenOffsets(choice_, text, start_offset,
-                     options_.is_chat ? "content" : "text",
+                     options_.is_chat ? "content" : "text", echo_size,
                      section_.token_offsets());
   if (options_.is_chat) text += R"(,"refusal":null})";
   text += R"(,"logprobs":)";
@@ -145,13 +151,15 @@ std::string FormatReferenceResult(const Tokenizer& tokenizer,
   if (!tokens.empty()) prompt.ReadPromptLogprobs(tokens.front());
   const DecodedChoice choice = DecodeChoice(
       tokenizer, request, [tokens](int position) { return tokens[position]; },
-      0, tokens.size(), prompt.echoed_text());
+      0, tokens.size());
   LazyText line;
   std::string& text = line.text();
   text = R"({"token_ids":)";
   AppendJsonTokenIds(choice.token_ids, line);
-  text += R"(,"text":)";
-  AppendJsonString(choice.text, text);
+  text += R"(,"text":")";
+  if (!tokens.empty()) prompt.AppendEchoedText(line);
+  AppendEscapedText(choice.text, text);
+  text += '"';
   text += FormatToolCallsField("", choice.tool_calls);
   text +=
       FormatFinishReasonField(choice.finish_reason, !choice.tool_calls.empty());

@@ -22,12 +22,11 @@ size_t GetEscapedByteSize(std::string_view escaped) {
 DecodedChoice DecodeChoice(const Tokenizer& tokenizer,
                            const GenerationRequest& request,
                            const TokenGetter& get_token, int start_position,
-                           int end_position, std::string_view echoed_text) {
+                           int end_position) {
   DecodedChoice choice;
-  if (start_position < end_position) choice.text = echoed_text;
   OutputDecoder decoder(tokenizer, request);
-  size_t released_size = choice.text.size();
-  size_t previous_size = released_size;
+  size_t released_size = 0;
+  size_t previous_size = 0;
   for (int position = start_position; position < end_position; ++position) {
     if (decoder.finish_reason() != FinishReason::kNone) break;
     SampledToken token = get_token(position);
@@ -55,7 +54,7 @@ DecodedChoice DecodeChoice(const Tokenizer& tokenizer,
 
 void AppendTokenOffsets(const DecodedChoice& choice, std::string_view body,
                         size_t start_offset, std::string_view text_key,
-                        std::vector<uint64_t>& offsets) {
+                        size_t echo_size, std::vector<uint64_t>& offsets) {
   std::vector<std::pair<std::string_view, size_t>> members;
   if (choice.has_content()) members.emplace_back(text_key, choice.text.size());
   for (const ToolCall& call : choice.tool_calls) {
@@ -69,7 +68,8 @@ void AppendTokenOffsets(const DecodedChoice& choice, std::string_view body,
   for (const auto& [key, member_size] : members) {
     // No string contains this, because its quotes would be escaped.
     const std::string opening = fmt::format(R"("{}":")", key);
-    offset = body.find(opening, offset) + opening.size();
+    offset = body.find(opening, offset) + opening.size() +
+             std::exchange(echo_size, 0);
     for (const size_t end = size + member_size; size < end;) {
       offset += GetEscapedByteSize(body.substr(offset));
       for (++size;

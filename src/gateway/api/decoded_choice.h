@@ -32,18 +32,18 @@ struct DecodedChoice {
 };
 
 // Decodes from `start_position` up to the end of a choice, or `end_position`.
-// Its text starts with `echoed_text`, unless it has no position.
 DecodedChoice DecodeChoice(const Tokenizer& tokenizer,
                            const GenerationRequest& request,
                            const TokenGetter& get_token, int start_position,
-                           int end_position, std::string_view echoed_text = {});
+                           int end_position);
 
 // Appends the offsets of BodyFormatter. After `start_offset`, `body` must have
 // the content as the first string member `text_key`, and then the members
-// `name` and `arguments` of each call.
+// `name` and `arguments` of each call. The content's first `echo_size` bytes
+// are not the choice's.
 void AppendTokenOffsets(const DecodedChoice& choice, std::string_view body,
                         size_t start_offset, std::string_view text_key,
-                        std::vector<uint64_t>& offsets);
+                        size_t echo_size, std::vector<uint64_t>& offsets);
 
 // Returns the id of a call, which is the same on every gateway.
 std::string MakeToolCallId(std::string_view choice_id, int index);

@@ -2,28 +2,28 @@
 
 #include <algorithm>
 
-#include "boost/json/serializer.hpp"
+#include "boost/json/serialize.hpp"
 #include "fmt/format.h"
 
 namespace moeserve {
 
 void AppendJsonString(std::string_view text, std::string& output) {
+  output += '"';
+  AppendEscapedText(text, output);
+  output += '"';
+}
+
+void AppendEscapedText(std::string_view text, std::string& output) {
   // For a token, constructing the serializer takes longer than the text.
   if (std::ranges::none_of(text, [](unsigned char byte) {
         return byte < ' ' || byte == '"' || byte == '\\';
       })) {
-    output += '"';
     output += text;
-    output += '"';
     return;
   }
-  boost::json::serializer serializer;
-  serializer.reset(text);
-  char buffer[256];
-  while (!serializer.done()) {
-    const auto written = serializer.read(buffer);
-    output.append(written.data(), written.size());
-  }
+  const std::string quoted =
+      boost::json::serialize(boost::json::string_view(text));
+  output.append(quoted, 1, quoted.size() - 2);
 }
 
 void AppendJsonInteger(int64_t value, std::string& output) {

@@ -17,6 +17,9 @@ namespace moeserve {
 // `text` must be valid UTF-8.
 void AppendJsonString(std::string_view text, std::string& output);
 
+// Likewise, without the quotes.
+void AppendEscapedText(std::string_view text, std::string& output);
+
 void AppendJsonInteger(int64_t value, std::string& output);
 
 // `tokens` must stay valid until `output` is read.

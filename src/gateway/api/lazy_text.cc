@@ -7,21 +7,24 @@ namespace moeserve {
 void LazyText::Read(size_t max_size, ResponsePiece& piece) {
   for (; list_index_ < lists_.size(); ++list_index_, element_index_ = 0) {
     const List& list = lists_[list_index_];
-    ReadText(list.text_offset, max_size, piece);
+    ReadText(max_size, piece);
     if (read_size_ < list.text_offset || !ReadList(list, max_size, piece.bytes))
       return;
   }
-  ReadText(text_.size(), max_size, piece);
+  ReadText(max_size, piece);
 }
 
-void LazyText::ReadText(size_t end_offset, size_t max_size,
-                        ResponsePiece& piece) {
-  const size_t size =
-      std::min(end_offset - read_size_, max_size - piece.bytes.size());
+void LazyText::ReadText(size_t max_size, ResponsePiece& piece) {
+  const size_t end_offset = list_index_ < lists_.size()
+                                ? lists_[list_index_].text_offset
+                                : std::string::npos;
+  const size_t size = std::min(std::min(end_offset, text_.size()) - read_size_,
+                               max_size - piece.bytes.size());
   piece.bytes.append(text_, read_size_, size);
   read_size_ += size;
   for (; token_index_ < token_offsets_.size() &&
-         token_offsets_[token_index_] <= read_size_;
+         token_offsets_[token_index_] <= read_size_ &&
+         token_offsets_[token_index_] < end_offset;
        ++token_index_) {
     piece.token_offsets.push_back(piece.bytes.size() -
                                   (read_size_ - token_offsets_[token_index_]));
@@ -33,7 +36,6 @@ bool LazyText::ReadList(const List& list, size_t max_size,
   output += element_suffix_;
   for (; element_index_ < list.element_count && output.size() < max_size;
        ++element_index_) {
-    if (element_index_ > 0) output += ',';
     list.append_element(element_index_, output);
   }
   const size_t size = std::min(output.size(), max_size);

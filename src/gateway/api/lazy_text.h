@@ -25,14 +25,23 @@ struct ResponsePiece {
 // first read.
 class LazyText {
  public:
-  // Appends `count` elements, separated by commas, between square brackets.
-  // `append_element(index, output)` is copied, and may run until the last read.
+  // Appends what `append_element(index, output)` writes for each index below
+  // `count`. It is copied, runs in order, and may run until the last read.
   template <typename AppendElement>
-  void AppendList(size_t count, AppendElement append_element) {
-    text_ += '[';
+  void AppendElements(size_t count, AppendElement append_element) {
     if (count == 1) append_element(0, text_);
     if (count > 1)
       lists_.push_back({text_.size(), count, std::move(append_element)});
+  }
+
+  // Likewise, separated by commas, between square brackets.
+  template <typename AppendElement>
+  void AppendList(size_t count, const AppendElement& append_element) {
+    text_ += '[';
+    AppendElements(count, [append_element](size_t index, std::string& output) {
+      if (index > 0) output += ',';
+      append_element(index, output);
+    });
     text_ += ']';
   }
 
@@ -46,9 +55,10 @@ class LazyText {
 
   bool is_read() const { return read_size_ == text_.size(); }
 
-  // The text without the elements of its lists. Append to it directly.
+  // The text without its lists. Append to it directly; it must end after them.
   std::string& text() { return text_; }
   // Sizes of prefixes of text(), in ascending order. Read() converts them.
+  // A prefix includes a list at its end.
   std::vector<uint64_t>& token_offsets() { return token_offsets_; }
 
  private:
@@ -58,7 +68,8 @@ class LazyText {
     std::function<void(size_t index, std::string& output)> append_element;
   };
 
-  void ReadText(size_t end_offset, size_t max_size, ResponsePiece& piece);
+  // Reads up to the next list, or the end.
+  void ReadText(size_t max_size, ResponsePiece& piece);
   // Returns true if no byte of the list remains.
   bool ReadList(const List& list, size_t max_size, std::string& output);
 

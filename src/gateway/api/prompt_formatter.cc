@@ -1,5 +1,7 @@
 #include "gateway/api/prompt_formatter.h"
 
+#include <algorithm>
+
 #include "gateway/api/json_text.h"
 #include "gateway/api/logprobs_formatter.h"
 #include "model/text/utf8_decoder.h"
@@ -12,17 +14,35 @@ PromptFormatter::PromptFormatter(const Tokenizer& tokenizer,
     : tokenizer_(&tokenizer),
       options_(options),
       top_logprob_count_(request.sampling.top_logprob_count) {
-  if (options.return_token_ids) token_ids_ = request.prompt;
+  if (options.echo || options.return_token_ids) token_ids_ = request.prompt;
   if (!options.echo) return;
+  has_echoed_text_ = std::ranges::any_of(token_ids_, [&](TokenId token) {
+    return !tokenizer.GetBytes(token).empty();
+  });
+  if (!top_logprob_count_) return;
   first_token_.token = request.prompt.front();
   Utf8Decoder decoder;
+  std::string text;
   for (const TokenId token : request.prompt) {
     const std::string_view bytes = tokenizer.GetBytes(token);
     echoed_offsets_.push_back(decoder.GetCharacterIndex(bytes));
-    decoder.Append(bytes, echoed_text_);
+    text.clear();
+    decoder.Append(bytes, text);
   }
-  decoder.Flush(echoed_text_);
+  decoder.Flush(text);
   echoed_character_count_ = decoder.GetCharacterIndex("");
+}
+
+void PromptFormatter::AppendEchoedText(LazyText& output) const {
+  if (!has_echoed_text_) return;
+  output.AppendElements(
+      token_ids_.size(), [this, decoder = Utf8Decoder(), text = std::string()](
+                             size_t index, std::string& escaped_text) mutable {
+        text.clear();
+        decoder.Append(tokenizer_->GetBytes(token_ids_[index]), text);
+        if (index + 1 == token_ids_.size()) decoder.Flush(text);
+        AppendEscapedText(text, escaped_text);
+      });
 }
 
 std::span<const SampledToken> PromptFormatter::GetScoredTokens() const {

@@ -29,8 +29,9 @@ class PromptFormatter {
     if (token.prompt_logprobs) scored_tokens_ = token.prompt_logprobs;
   }
 
-  // Precedes the text of each choice. Empty without `echo`.
-  const std::string& echoed_text() const { return echoed_text_; }
+  // Appends the escaped text that precedes that of each choice, if any.
+  void AppendEchoedText(LazyText& output) const;
+  bool has_echoed_text() const { return has_echoed_text_; }
 
   // Appends the `logprobs` of output tokens. With `echo`, their offsets follow
   // the prompt, and if they `are_first` in their choice, so do they.
@@ -49,11 +50,11 @@ class PromptFormatter {
   const Tokenizer* tokenizer_;
   ResponseOptions options_;
   std::optional<int> top_logprob_count_;
-  std::vector<TokenId> token_ids_;  // Empty without `return_token_ids`.
+  std::vector<TokenId> token_ids_;  // Only for `echo` or `return_token_ids`.
   SampledToken first_token_;        // Of the prompt.
   std::shared_ptr<const std::vector<SampledToken>> scored_tokens_;
-  std::string echoed_text_;
-  std::vector<int> echoed_offsets_;  // As in DecodedToken.
+  bool has_echoed_text_ = false;
+  std::vector<int> echoed_offsets_;  // As in DecodedToken; only for logprobs.
   int echoed_character_count_ = 0;
 };
 

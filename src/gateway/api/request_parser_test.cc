@@ -5,7 +5,9 @@
 #include "fmt/format.h"
 #include "gateway/api/api_testing.h"
 #include "gateway/api/error.h"
+#include "gateway/api/model_endpoints.h"
 #include "gtest/gtest.h"
+#include "model/text/tokenizer_generator.h"
 #include "model/text/tokenizer_testing.h"
 
 namespace moeserve {
@@ -75,6 +77,37 @@ TEST(RequestParserTest, LimitsTheFieldsThatAResponseRepeats) {
               text))
           .param,
       "tool_choice");
+}
+
+TEST(RequestParserTest, LimitsTheBiasesOfAllChoices) {
+  // The suffix is a further piece, in protobuf's wire format.
+  ASSERT_OK_AND_ASSIGN(
+      const Tokenizer tokenizer,
+      Tokenizer::Parse(GenerateTokenizerModel() + "\n\7\n\5zzzzq"));
+  const auto get_error = [&](int bias_count) {
+    std::string body = R"({"prompt":["a","b"],"n":16,"logit_bias":{"0":1)";
+    for (int token = 1; token < bias_count; ++token)
+      body += fmt::format(R"(,"{}":1)", token);
+    return ParseGenerationRequest(body + "}}", RequestKind::kCompletions,
+                                  MakeApiTestConfig(), tokenizer)
+        .status();
+  };
+
+  EXPECT_OK(get_error(8192));
+  EXPECT_EQ(
+      ToApiError(get_error(8193)).message,
+      "logit_bias must have at most 8192 entries for 32 choices; got 8193");
+}
+
+TEST(RequestParserTest, LimitsTheTextOfDetokenize) {
+  const std::vector<TokenId> tokens(kMaxDetokenizeTextSize / 4 + 1,
+                                    GetTestTokenizer().Encode(" the").at(0));
+
+  const auto result = HandleDetokenize(
+      fmt::format(R"({{"tokens":[{}]}})", fmt::join(tokens, ",")),
+      MakeApiTestConfig(), GetTestTokenizer());
+
+  EXPECT_EQ(ToApiError(result.status()).param, "tokens");
 }
 
 TEST(RequestParserTest, ReadsEveryParameter) {

@@ -36,20 +36,20 @@ size_t StreamFormatter::AppendTokenEvent(SampledToken token, LazyText& event) {
   const int choice_index = decoder_.order().next_choice();
   const bool starts_choice =
       decoder_.decoders()[choice_index].token_count() == 0;
-  DecodedToken decoded = decoder_.DecodeToken(token.token);
+  const DecodedToken decoded = decoder_.DecodeToken(token.token);
   if (responses_formatter_) {
     return responses_formatter_->AppendTokenEvent(token.token, decoded, output);
   }
 
   prompt_formatter_.ReadPromptLogprobs(token);
-  if (starts_choice) decoded.text.insert(0, prompt_formatter_.echoed_text());
   const size_t count = is_prompt_only_ ? 0 : 1;
   token_ = std::move(token);
   text_offset_ = decoded.text_offset;
   AppendRoleEventsOnce(event);
   OpenChoice(choice_index, output);
   AppendPromptTokenIdsOnce(event);
-  const size_t text_end = AppendDelta(choice_index, decoded, output);
+  const size_t text_end =
+      AppendDelta(choice_index, decoded, starts_choice, event);
   output += R"(,"logprobs":)";
   prompt_formatter_.AppendLogprobs({&token_, count}, {&text_offset_, count},
                                    starts_choice, event);
@@ -78,7 +78,8 @@ void StreamFormatter::OpenChoice(int choice_index, std::string& output) const {
 
 size_t StreamFormatter::AppendDelta(int choice_index,
                                     const DecodedToken& decoded,
-                                    std::string& output) const {
+                                    bool starts_choice, LazyText& event) const {
+  std::string& output = event.text();
   if (!decoded.tool_call_deltas.empty()) {
     output += R"(,"delta":{"tool_calls":)";
     AppendJsonList(decoded.tool_call_deltas, output,
@@ -92,8 +93,13 @@ size_t StreamFormatter::AppendDelta(int choice_index,
   if (may_call_tools_ && decoded.text.empty())
     return output.append(R"(,"delta":{})").size();
   output += options_.is_chat ? R"(,"delta":{"content":)" : R"(,"text":)";
-  AppendJsonString(decoded.text, output);
-  const size_t text_end = output.size() - !decoded.text.empty();
+  output += '"';
+  const bool has_echo = starts_choice && prompt_formatter_.has_echoed_text();
+  if (has_echo) prompt_formatter_.AppendEchoedText(event);
+  AppendEscapedText(decoded.text, output);
+  output += '"';
+  const size_t text_end =
+      output.size() - (has_echo || !decoded.text.empty() ? 1 : 0);
   if (options_.is_chat) output += '}';
   return text_end;
 }

@@ -54,7 +54,7 @@ class StreamFormatter {
  private:
   // Returns the result of AppendTokenEvent().
   size_t AppendDelta(int choice_index, const DecodedToken& decoded,
-                     std::string& output) const;
+                     bool starts_choice, LazyText& event) const;
   // Appends an event up to the end of the field `index`.
   void OpenChoice(int choice_index, std::string& output) const;
   void AppendRoleEventsOnce(LazyText& events);

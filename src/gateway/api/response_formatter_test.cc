@@ -222,6 +222,31 @@ TEST_F(ResponseFormatterTest, BodyAndOffsetsDoNotDependOnThePieceSize) {
   }
 }
 
+TEST_F(ResponseFormatterTest, EchoIsFormattedLazilyAndPrecedesTheFirstToken) {
+  request_ = {.max_tokens = 1, .is_prompt_only = true};
+  options_.echo = true;
+  std::string expected_text;
+  for (int count = 0; count < 1000; ++count) {
+    for (const SampledToken& token : tokens_)
+      request_.prompt.push_back(token.token);
+    expected_text += R"(é\"\n the)";
+  }
+  StreamFormatter formatter(tokenizer_, request_, options_, header_);
+  LazyText event;
+  ResponsePiece piece;
+
+  event.token_offsets() = {formatter.AppendTokenEvent({}, event)};
+
+  EXPECT_LT(event.text().size(), 200);
+  event.Read(SIZE_MAX, piece);
+  EXPECT_TRUE(piece.bytes.substr(0, piece.token_offsets.at(0))
+                  .ends_with(R"("text":")" + expected_text));
+  tokens_.resize(1);
+  const std::string body = FormatBody();
+  EXPECT_TRUE(body.substr(0, token_offsets_.at(0))
+                  .ends_with(R"("text":")" + expected_text + '"'));
+}
+
 TEST(JsonTextTest, EscapesAsTheLibraryDoes) {
   for (int byte = 0; byte < 128; ++byte) {
     const std::string text = "é" + std::string(1, byte);
