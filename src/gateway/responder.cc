@@ -116,7 +116,7 @@ bool Responder::PollFlush(uint64_t end_offset) {
   // The bill cannot wait any longer, and the client must not read past it. A
   // reset would fail the prompts of an array that are not cancelled.
   if (is_flush_overdue_ && (FindError() || AreRequestsCancelled()))
-    exchange().Abort();
+    exchange().AbortUnlessDelivered(end_offset);
   return false;
 }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import select
 import socket
 import subprocess
@@ -13,6 +14,7 @@ import pytest
 
 from harness.client import get_generation_path
 from harness.files import generate_certificate
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 END_OF_SEQUENCE_TOKEN = 2
@@ -160,3 +162,31 @@ def test_unread_bodies_cost_no_cpu_time(start_cluster):
         time.sleep(wait_seconds := 2.1)  # Three checkpoint intervals.
 
         assert sum(gateway.cpu_times()[:2]) - start_cpu_seconds < 0.2 * wait_seconds
+
+
+def count_generated_tokens(cluster):
+    metrics = cluster.fetch_metrics(*cluster.get_processes("gateway"))
+    return int(re.search(r"^moeserve_gateway_completion_tokens_total (\d+)", metrics, re.M)[1])
+
+
+@mark_known_issue("a terminal event cannot pass the unbilled tokens in the kernel's send queue")
+def test_cancelled_stream_of_a_stalled_client_has_a_terminal_event(cluster):
+    client = cluster.create_tenant()
+    body = {"prompt": "Hi", "max_tokens": 4000, "ignore_eos": True, "stream": True}
+    initial_count = count_generated_tokens(cluster)
+    with connect_with_small_window(client) as connection:
+        connection.sendall(format_request(client, body))
+        wait_until(lambda: b'"position":0' in connection.recv(65536, socket.MSG_PEEK), "a token")
+        wait_until(lambda: count_generated_tokens(cluster) >= initial_count + 100, "a full window")
+        [record] = client.get_json("/v1/requests")["data"]
+
+        client.post_json(f"/v1/requests/{record['id']}/cancel")
+
+        content = b""
+        with contextlib.suppress(ConnectionResetError):
+            while b"[DONE]" not in content and (data := connection.recv(65536)):
+                content += data
+
+    assert count_billed_tokens(client) == len(re.findall(rb'"position":\d+}\n\n', content))
+    with check_known_issue():
+        assert b"[DONE]" in content

@@ -5,7 +5,7 @@ billed 1,056,000 calls. Eight concurrent bodies of 237 MB were all reset and bil
 
 **Cause.** A body is formatted and written whole. Its first bytes deliver the first token, which bills the prompt, and only then does the HTTP server find `--max-buffer-memory` exceeded.
 
-**Fix.** `BodyBudget` has 15/16 of that memory. A request whose prompt, or certain output, implies a larger body gets 400 `response_too_large` before its accept. Any other body is measured before its
+**A first fix,** since replaced. `BodyBudget` had 15/16 of that memory. A request whose prompt, or certain output, implies a larger body gets 400 `response_too_large` before its accept. Any other body is measured before its
 first byte, and gets the same error without a bill. Large bodies reserve their size from formatting to delivery, and wait for each other.
 
 The first tester's script expected 200. A copy that accepts this refusal shows no record for the 288 MB, and the whole body for 144 MB. The eight concurrent bodies all arrive, with a peak of 990 MiB.
@@ -20,8 +20,15 @@ The first tester's script expected 200. A copy that accepts this refusal shows n
 | A body above its estimate waited after it was formatted, so memory grew by 122 MiB with each | It is dropped, and formatted again once its real size fits |
 | Bodies under 4 MiB were not counted, so 30 of 100 slow readers were reset and billed | All above 64 KiB count, with a share for each tenant |
 
-**Cost.** A body may wait, in steps of a checkpoint interval, and is then sometimes formatted twice. Slow readers that fill the budget make other bodies of over 64 KiB wait, for up to 60 s.
+It still paused the event loop for most of a second at 237 MB, and 8 MiB of incomplete requests beside a full budget could get a body reset.
 
-**Open.** The event loop still copies a body whole, which stalls it for most of a second at 237 MB, and 8 MiB of incomplete requests and streams beside a full budget can still get the largest body reset. Writing bodies in pieces would fix both.
+**Fix.** Bodies and long events are [formatted and written in pieces](../../design/responses-in-pieces.md). The budget, its waits and `response_too_large` are gone.
 
-**Tests.** `BodyBudgetTest` and `BodyReservationTest`.
+| Script, on three shared cores | 0.8.0 | Now |
+|---|---|---|
+| Two bodies of 228 MB | Another tenant waits 1.2 to 1.7 s; 1,120 MiB; one is reset and billed | 0.02 s; 31 MiB; both arrive |
+| Eight of 237 MB | A gap of 3.2 s; 2.7 GiB; all are reset and billed | 0.08 s; 40 MiB; six arrive, and two get an unbilled 429 for [CPU time](unpaid-work-evades-cpu-limit.md) |
+
+**Cost.** A body of over 7 kB is formatted twice, on the event loop: about 2 s of CPU time for 237 MB, and 1.4 s as a stream. Its first byte waits for the first pass.
+
+**Tests.** `test_large_responses.py`, `LargeResponseTest`, `LazyTextTest`, `ResponseFormatterTest.BodyAndOffsetsDoNotDependOnThePieceSize` and `HttpServerTest.DropsSmallerRequestBeforeThePieceOfAResponse`.

@@ -7,6 +7,6 @@ The billing tester, a model, requested 32 prompts of 4,000 tokens with 20 logpro
 **Fix.** A body with over 4,096 tokens and logprobs is formatted from a copy, on its own thread. The parsers' threads were not used, because
 their queue can refuse a job, and other tenants' prompts would wait. The send buffer is compacted only once half of it is sent.
 
-Copying and encrypting the body remain on the loop.
+Copying and encrypting the body remained on the loop, so [writing in pieces](../../design/responses-in-pieces.md) has replaced that thread.
 
-**Test.** `test_large_body_is_formatted_off_the_event_loop`, which measures no time.
+**Test.** `LargeResponseTest.EachTurnOfTheEventLoopWritesABoundedPart`, which counts bytes.

@@ -207,6 +207,14 @@ bool ClientSocket::TryStopTransmission() {
   return action == kReset;
 }
 
+void ClientSocket::ResumeTransmission() {
+  SetSegmentsDropped(socket_.native_handle(), false);
+  SetRetransmissionStopped(socket_.native_handle(), false);
+  reset_policy_ = {};
+  is_discarding_ = false;
+  discarded_byte_count_ = 0;
+}
+
 void ClientSocket::SetResetOnClose(bool should_reset) {
   if (std::exchange(should_reset_on_close_, should_reset) == should_reset)
     return;

@@ -60,6 +60,9 @@ class ClientSocket {
   // follows at once. Otherwise, write nothing more and call it again later.
   bool TryStopTransmission();
 
+  // Undoes TryStopTransmission(), and a DiscardWrites() of an empty buffer.
+  void ResumeTransmission();
+
   // Makes any close a reset, including the kernel's when the process dies.
   void SetResetOnClose(bool should_reset);
 

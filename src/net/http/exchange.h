@@ -122,6 +122,10 @@ class HttpExchange {
   // client has acknowledged all that it will receive, or after the send
   // timeout. HandleDisconnect() follows; the delivered offset is then final.
   virtual void Abort() = 0;
+
+  // Like Abort(), but if the client acknowledges `offset` before the reset, the
+  // response may continue, without the writes in between.
+  virtual void AbortUnlessDelivered(uint64_t /*offset*/) { Abort(); }
 };
 
 }  // namespace moeserve

@@ -116,12 +116,11 @@ void HttpConnection::WaitUntilReadable() {
   is_waiting_until_readable_ = true;
   socket_.socket().async_wait(tcp::socket::wait_read,
                               [this, self = shared_from_this()](error_code) {
-                                if (!IsActive()) return;
                                 const auto read = [this, self] {
                                   is_waiting_until_readable_ = false;
                                   if (IsActive()) HandleReadable();
                                 };
-                                if (state_ == State::kResponding) return read();
+                                if (state_ == State::kResponding || !IsActive()) return read();
                                 server_.input_queue_->AddTask(read);
                               });
 }
@@ -398,11 +397,9 @@ void HttpConnection::PollDelivery(Duration delay) {
   delivery_timer_.async_wait(
       [this, self = shared_from_this(), delay](error_code error) {
         if (error || !IsConnected()) return;
-        if (state_ == State::kAborting) {
-          if (socket_.TryStopTransmission() || Clock::now() >= deadline_) {
-            return Close(/*should_reset=*/true);
-          }
-        } else if (!watched_offset_ || NotifyIfDelivered()) {
+        if (state_ == State::kAborting) ResetIfTransmissionHasStopped();
+        if (!IsConnected() ||
+            (IsActive() && (!watched_offset_ || NotifyIfDelivered()))) {
           return;
         }
         PollDelivery(std::min(2 * delay, kMaxDeliveryPollDelay));
@@ -426,16 +423,37 @@ void HttpConnection::UpdateBufferedByteCount() {
 
 // A client can read the bytes in flight even after a reset, so the reset waits
 // until they count as delivered. See journal/design/delivery-tracking.md.
-void HttpConnection::Abort() {
+void HttpConnection::AbortUnlessDelivered(uint64_t offset) {
   if (!IsActive()) return;
-  if (observer_ == nullptr || socket_.TryStopTransmission()) {
-    return Close(/*should_reset=*/true);
-  }
+  if (observer_ == nullptr) return Close(/*should_reset=*/true);
+  const bool loses_bytes =
+      socket_.unsent_byte_count() > 0 || socket_.has_failed();
+  abort_revocation_offset_ = loses_bytes ? UINT64_MAX : offset;
   SetState(State::kAborting);
   socket_.DiscardWrites();
   reader_.Reset();
+  is_keep_alive_ = false;
   UpdateBufferedByteCount();
-  PollDelivery(kMinDeliveryPollDelay);
+  ResetIfTransmissionHasStopped();
+  if (IsConnected()) PollDelivery(kMinDeliveryPollDelay);
+}
+
+void HttpConnection::ResetIfTransmissionHasStopped() {
+  const bool has_stopped = socket_.TryStopTransmission();
+  GetDeliveredOffset();  // It may revoke the abort.
+  if (state_ == State::kAborting && (has_stopped || Clock::now() >= deadline_))
+    Close(/*should_reset=*/true);
+}
+
+// The observer acts on the result, so the abort is revoked at the same time.
+uint64_t HttpConnection::GetDeliveredOffset() {
+  const uint64_t offset = socket_.GetDeliveredOffset();
+  if (state_ == State::kAborting && offset >= abort_revocation_offset_) {
+    SetState(State::kResponding);
+    socket_.ResumeTransmission();
+    WaitUntilReadable();
+  }
+  return offset;
 }
 
 void HttpConnection::Close(bool should_reset) {

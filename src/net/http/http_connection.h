@@ -58,12 +58,11 @@ class HttpConnection
   void Uncork() override;
   bool IsWriteBlocked() const override { return socket_.is_write_blocked(); }
   bool IsConnected() const override { return state_ != State::kClosed; }
-  uint64_t GetDeliveredOffset() override {
-    return socket_.GetDeliveredOffset();
-  }
+  uint64_t GetDeliveredOffset() override;
   Duration GetRoundTripTime() override { return socket_.GetRoundTripTime(); }
   void WatchDelivery(uint64_t offset) override;
-  void Abort() override;
+  void Abort() override { AbortUnlessDelivered(UINT64_MAX); }
+  void AbortUnlessDelivered(uint64_t offset) override;
 
  private:
   enum class State {
@@ -93,6 +92,7 @@ class HttpConnection
   void WaitUntilWritable();
   void PollDelivery(Duration delay);
   bool NotifyIfDelivered();
+  void ResetIfTransmissionHasStopped();
   void UpdateBufferedByteCount();
 
   HttpServer& server_;
@@ -114,6 +114,7 @@ class HttpConnection
   bool is_response_complete_ = false;
   size_t unwritten_body_size_ = 0;
   std::optional<uint64_t> watched_offset_;
+  uint64_t abort_revocation_offset_ = UINT64_MAX;  // Valid in kAborting.
   boost::asio::steady_timer delivery_timer_;
   boost::asio::steady_timer close_poll_timer_;
   // The delivered offset at the last check, if bytes were outstanding then.

@@ -277,6 +277,25 @@ TEST_F(HttpServerTest, ReportsDeliveryOnlyAfterClientReads) {
       RunUntil(event_loop_, [this] { return is_delivered_ && is_writable_; }));
 }
 
+TEST_F(HttpServerTest, AcknowledgementBeforeTheResetRevokesAnAbort) {
+  StartServer();
+  tcp::socket client = Connect(kRequest);
+  auto exchange = TakeExchange();
+  exchange->StartStream({});
+  Read(client, "\r\n\r\n");
+  DelayAcknowledgement(client);
+  const uint64_t offset = exchange->WriteStream("a", /*is_urgent=*/false);
+  exchange->WatchDelivery(offset);
+
+  exchange->AbortUnlessDelivered(offset);
+
+  ASSERT_TRUE(RunUntil(event_loop_,
+                       [this] { return is_delivered_ || is_disconnected_; }));
+  exchange->EndStream("end");
+  exchange.reset();
+  EXPECT_EQ(Read(client), "1\r\na\r\n3\r\nend\r\n0\r\n\r\n");
+}
+
 TEST_F(HttpServerTest, MapsEachPrefixOfBodyToItsDelivery) {
   constexpr size_t kBodySize = 200'000;
   constexpr size_t kPieceSize = 100;

@@ -1,0 +1,1 @@
+# Each request field at its limit
