@@ -12,6 +12,6 @@ candidate token in each branch, with a recursion for each character, and no budg
 iteratively and in sorted ranges, and checks a candidate token once and not once for each branch.
 
 **Cost.** Listed keys that match the pattern of unlisted ones must fit the limits of one pattern, or the schema gets a 400. Release 0.8.0 refused all such schemas.
-The search of used keys still grows with the output and the number of branches.
+The search of used keys [was bounded later](masks-grow-with-keys.md).
 
 **Tests.** `LimitsTheDeclaredKeysThatAKeyPatternAllows`, `ExcludesDeclaredKeysFromAKeyPattern`, `SearchesALongUsedKeyWithoutRecursion`.

@@ -58,6 +58,37 @@ void ComputeMaskInPatternLoop(benchmark::State& state) {
 }
 BENCHMARK(ComputeMaskInPatternLoop);
 
+// Times the masks of a further key, by the number of branches and of used keys.
+void ComputeMasksOfPatternKey(benchmark::State& state) {
+  const TokenIndex index(MakeTestVocabulary(8000));
+  std::vector<std::string> branches(state.range(0));
+  for (int count = 0; std::string & branch : branches) {
+    branch = fmt::format(
+        R"({{"propertyNames": {{"pattern": "^[a-z]+$"}}, "maxProperties": {}}})",
+        100'000 + count++);
+  }
+  std::mt19937 random;
+  std::string text = "{\"";
+  for (int count = 0; count < state.range(1); ++count) {
+    for (int size = 0; size < 8; ++size) text += 'a' + random() % 26;
+    text += "\":1,\"";
+  }
+  std::vector<TokenId> output(text.begin(), text.end());
+  GrammarMatcher prepared(
+      CompileTestSchema(
+          fmt::format(R"({{"anyOf": [{}]}})", fmt::join(branches, ",")))
+          .value(),
+      index);
+  prepared.ComputeMask(output);
+  output.insert(output.end(), {'a', 'b', 'c'});
+  for ([[maybe_unused]] auto iteration : state) {
+    GrammarMatcher matcher = prepared;
+    for (size_t size = text.size(); size <= output.size(); ++size)
+      benchmark::DoNotOptimize(matcher.ComputeMask({output.data(), size}));
+  }
+}
+BENCHMARK(ComputeMasksOfPatternKey)->ArgsProduct({{1, 250}, {40, 400, 2000}});
+
 std::string MakeWideSchema(int count) {
   std::string properties;
   std::string names;

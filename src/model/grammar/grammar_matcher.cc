@@ -4,7 +4,6 @@
 #include <bit>
 #include <functional>
 #include <map>
-#include <set>
 #include <utility>
 
 #include "absl/strings/ascii.h"
@@ -37,14 +36,15 @@ void RemoveTokensIf(const TokenMask& candidates,
   }
 }
 
-// Adds each token with which `text` starts.
-void AddPrefixTokens(const TokenIndex& index, std::string_view text,
+// Adds each token with which a key of `range` continues.
+void AddPrefixTokens(const TokenIndex& index, const KeyRange& range,
                      TokenMask& mask) {
-  index.all_tokens_by_byte().AddAcceptedTokens(
-      mask, [text](int depth, int byte) {
-        return depth < text.size() &&
-               static_cast<unsigned char>(text[depth]) == byte;
-      });
+  std::vector<KeyRange> ranges(index.max_token_size() + 1, range);
+  index.all_tokens_by_byte().AddAcceptedTokens(mask, [&](int depth, int label) {
+    const char byte = static_cast<char>(label);
+    ranges[depth + 1] = ranges[depth].Narrow({&byte, 1});
+    return !ranges[depth + 1].keys.empty();
+  });
 }
 
 void UniteMasks(const TokenMask& source, TokenMask& target) {
@@ -147,7 +147,8 @@ std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(TokenId token) {
   const std::string rest = marker_finder_.CorrectOpening(bytes);
   if (!rest.empty()) {
     second_mask_.assign(index_.GetPlainTokens(0).size(), 0);
-    AddPrefixTokens(index_, rest, second_mask_);
+    const std::string_view keys[] = {rest};
+    AddPrefixTokens(index_, {keys}, second_mask_);
     return second_mask_;
   }
   if (!is_undecided_) return {};
@@ -496,26 +497,32 @@ void GrammarMatcher::AddTokensInString(TokenMask& mask) {
 
 // A plain token that follows a used key may leave no way to a new one.
 void GrammarMatcher::RemoveTokensOfUsedKeys(TokenMask& mask) {
-  std::set<std::string_view> suffixes;
+  TokenMask candidates;
+  std::span<const std::string_view> previous_keys;
   for (const Branch& branch : current_.branches) {
     const auto* member = std::get_if<MemberState>(&branch.state);
     if (member == nullptr) continue;
-    for (const std::string_view suffix : member->ListBlockingSuffixes())
-      suffixes.insert(suffix);
+    const KeyRange range = member->FindBlockingKeys();
+    // The branches of an anyOf usually have the same keys.
+    if (range.keys.empty() || std::ranges::equal(range.keys, previous_keys))
+      continue;
+    previous_keys = range.keys;
+    candidates.resize(mask.size());
+    AddPrefixTokens(index_, range, candidates);
   }
-  if (suffixes.empty()) return;
-  TokenMask candidates(mask.size());
-  for (const std::string_view suffix : suffixes)
-    AddPrefixTokens(index_, suffix, candidates);
+  if (candidates.empty()) return;
   BranchSet from;
   BranchSet to;
   const auto is_rejected = [&](TokenId token) {
-    from = current_;
-    for (const unsigned char byte : index_.GetBytes(token)) {
-      ConsumeSymbol(from, byte, to);
-      std::swap(from, to);
-    }
-    return from.branches.empty();
+    return std::ranges::all_of(current_.branches, [&](const Branch& branch) {
+      from.branches = {branch};
+      from.frame_count = current_.frame_count;
+      for (const unsigned char byte : index_.GetBytes(token)) {
+        ConsumeSymbol(from, byte, to);
+        std::swap(from, to);
+      }
+      return from.branches.empty();
+    });
   };
   RemoveTokensIf(candidates, is_rejected, mask);
 }

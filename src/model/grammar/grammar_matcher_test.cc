@@ -1,5 +1,6 @@
 #include "model/grammar/grammar_matcher.h"
 
+#include <bitset>
 #include <random>
 
 #include "base/status_testing.h"
@@ -251,6 +252,27 @@ TEST(GrammarMatcherTest, SearchesALongUsedKeyWithoutRecursion) {
 
   EXPECT_THAT(ListAllowedTokens(matcher, {text.begin(), text.end()}, index),
               testing::ElementsAre('\\', 'a', 'b'));
+}
+
+TEST(GrammarMatcherTest, FindsTheLastOfManyKeysOfAPattern) {
+  constexpr int kKeyCount = 1 << 12;
+  const TokenIndex index(MakeTestVocabulary(0));
+  ASSERT_OK_AND_ASSIGN(
+      const auto grammar,
+      CompileTestSchema(R"({"propertyNames": {"pattern": "^[01]{12}$"}})"));
+  std::string text = "{\"";
+  for (int count = 1; count < kKeyCount; ++count)
+    text += std::bitset<12>(count * 1237).to_string() + "\":1,\"";
+  std::vector<TokenId> output(text.begin(), text.end());
+  GrammarMatcher matcher(grammar, index);
+
+  for (int size = 0; size < 12; ++size, output.push_back('0')) {
+    ASSERT_THAT(ListAllowedTokens(matcher, output, index),
+                testing::ElementsAre('0', '\\'));
+  }
+
+  output.insert(output.end(), {'"', ':', '1'});
+  EXPECT_FALSE(IsTokenAllowed(matcher.ComputeMask(output), ','));
 }
 
 TEST(GrammarMatcherTest, BoundsItsMemory) {

@@ -1,7 +1,9 @@
 #include "model/grammar/member_state.h"
 
 #include <algorithm>
+#include <functional>
 #include <span>
+#include <vector>
 
 #include "model/grammar/output_bounds.h"
 
@@ -22,10 +24,26 @@ struct UsedKeys {
     std::shared_ptr<UndeclaredKey> previous;
   };
 
+  // Most objects of this type belong to a candidate token, and start no further
+  // key. So the last key is only sorted in when one does.
+  std::span<const std::string_view> GetSortedUndeclaredKeys() const {
+    if (!last_undeclared_key) return {};
+    if (!is_last_key_sorted) {
+      auto keys = sorted_keys ? *sorted_keys : std::vector<std::string_view>();
+      const std::string_view text = last_undeclared_key->text;
+      keys.insert(std::ranges::lower_bound(keys, text), text);
+      sorted_keys = std::make_shared<decltype(keys)>(std::move(keys));
+      is_last_key_sorted = true;
+    }
+    return *sorted_keys;
+  }
+
   int count = 0;
   int required_count = 0;
   std::vector<bool> has_declared_key;  // Empty if the keys are ordered.
   std::shared_ptr<UndeclaredKey> last_undeclared_key;
+  mutable std::shared_ptr<const std::vector<std::string_view>> sorted_keys;
+  mutable bool is_last_key_sorted = false;  // All earlier ones are.
 };
 
 namespace {
@@ -37,17 +55,14 @@ constexpr CharacterRange kAllCharacters[] = {{0, kLastCharacter}};
 // may be longer than the stack allows.
 class CompletionSearch {
  public:
-  // `suffixes` are the excluded completions.
   CompletionSearch(const wire::GrammarNode& node,
-                   const wire::CharacterAutomaton* automaton,
-                   std::vector<std::string_view> suffixes)
-      : node_(node), automaton_(automaton), suffixes_(std::move(suffixes)) {
-    std::ranges::sort(suffixes_);
-  }
+                   const wire::CharacterAutomaton* automaton)
+      : node_(node), automaton_(automaton) {}
 
-  bool HasCompletion(const StringState& string) {
-    if (suffixes_.empty()) return true;
-    const Prefix root{string.automaton_state(), string.length(), 0, suffixes_};
+  // `excluded` start like `string`.
+  bool HasCompletion(const StringState& string, const KeyRange& excluded) {
+    if (excluded.keys.empty()) return true;
+    const Prefix root{string.automaton_state(), string.length(), excluded};
     if (string.is_between_characters()) {
       pending_.push_back(root);
     } else if (ExpandPrefix(root, string.decoder().GetCandidates(true))) {
@@ -64,17 +79,16 @@ class CompletionSearch {
 
  private:
   struct Prefix {
-    int state;    // Of the automaton.
-    int length;   // In characters, from the start of the string.
-    size_t size;  // The bytes that `suffixes` have in common.
-    std::span<const std::string_view> suffixes;  // Sorted, and not empty.
+    int state;          // Of the automaton.
+    int length;         // In characters, from the start of the string.
+    KeyRange excluded;  // Not empty.
   };
 
   bool IsNewValue(const Prefix& prefix) const {
     return prefix.length >= node_.minimum() &&
            (automaton_ == nullptr ||
             automaton_->distances(prefix.state) == 0) &&
-           prefix.suffixes.front().size() > prefix.size;
+           !prefix.excluded.IsPrefixAKey();
   }
 
   // Returns true if a character of `ranges` may follow `prefix` and continues
@@ -82,6 +96,7 @@ class CompletionSearch {
   bool ExpandPrefix(const Prefix& prefix,
                     std::span<const CharacterRange> ranges) {
     if (prefix.length >= node_.maximum()) return false;
+    const size_t previous_count = pending_.size();
     for (const auto [first, last] : ranges) {
       if (automaton_ == nullptr) {
         if (ExpandTransition(prefix, {first, last}, 0)) return true;
@@ -100,6 +115,10 @@ class CompletionSearch {
         }
       }
     }
+    // The prefix with the fewest excluded values is the likeliest to have room.
+    std::ranges::sort(
+        std::span(pending_).subspan(previous_count), std::greater(),
+        [](const Prefix& longer) { return longer.excluded.keys.size(); });
     return false;
   }
 
@@ -108,25 +127,15 @@ class CompletionSearch {
     for (int character = range.first; character <= range.last; ++character) {
       std::string bytes;
       AppendCharacter(character, bytes);
-      const auto get_next_bytes = [&](std::string_view suffix) {
-        return suffix.substr(prefix.size, bytes.size());
-      };
-      const auto begin = std::ranges::lower_bound(
-          prefix.suffixes, std::string_view(bytes), {}, get_next_bytes);
-      const auto end = std::ranges::upper_bound(
-          prefix.suffixes, std::string_view(bytes), {}, get_next_bytes);
-      if (begin == end) return true;
-      pending_.push_back({target,
-                          prefix.length + 1,
-                          prefix.size + bytes.size(),
-                          {begin, end}});
+      const KeyRange excluded = prefix.excluded.Narrow(bytes);
+      if (excluded.keys.empty()) return true;
+      pending_.push_back({target, prefix.length + 1, excluded});
     }
     return false;
   }
 
   const wire::GrammarNode& node_;
   const wire::CharacterAutomaton* automaton_;
-  std::vector<std::string_view> suffixes_;
   std::vector<Prefix> pending_;
 };
 
@@ -200,13 +209,13 @@ int MemberState::GetAutomatonIndex() const {
              : -1;
 }
 
-std::vector<std::string_view> MemberState::ListBlockingSuffixes() const {
+KeyRange MemberState::FindBlockingKeys() const {
   if (phase_ != Phase::kUndeclaredKey ||
       (!GetKeyNode().has_automaton() &&
        GetKeyNode().maximum() == OutputBounds::kUnbounded)) {
     return {};
   }
-  return ListExcludedSuffixes();
+  return FindExcludedKeys();
 }
 
 MemberState::Result MemberState::ConsumeDeclaredByte(int byte) {
@@ -226,7 +235,7 @@ MemberState::Result MemberState::ConsumeUndeclaredByte(int byte) {
   if (result == StringState::Result::kRejected) return Result::kRejected;
   if (result == StringState::Result::kClosed) {
     return !std::ranges::binary_search(node_->literals(), text_) &&
-                   std::ranges::count(ListExcludedSuffixes(), "") == 0
+                   !FindExcludedKeys().IsPrefixAKey()
                ? EndKey(child_index_)
                : Result::kRejected;
   }
@@ -239,6 +248,8 @@ MemberState::Result MemberState::EndKey(int child_index) {
   const auto keys = std::make_shared<UsedKeys>(*keys_);
   ++keys->count;
   if (phase_ == Phase::kUndeclaredKey) {
+    keys->is_last_key_sorted =
+        false;  // FindExcludedKeys() has sorted the rest.
     keys->last_undeclared_key = std::make_shared<UsedKeys::UndeclaredKey>(
         std::exchange(text_, {}), std::move(keys->last_undeclared_key));
   } else if (node_->is_ordered()) {
@@ -287,23 +298,16 @@ const wire::GrammarNode& MemberState::GetKeyNode() const {
 
 // A declared key is never the only completion: see AddUndeclaredString() in
 // schema_compiler.cc.
-std::vector<std::string_view> MemberState::ListExcludedSuffixes() const {
-  std::vector<std::string_view> suffixes;
-  for (const auto* key = keys_->last_undeclared_key.get(); key != nullptr;
-       key = key->previous.get()) {
-    if (key->text.starts_with(text_))
-      suffixes.push_back(std::string_view(key->text).substr(text_.size()));
-  }
-  return suffixes;
+KeyRange MemberState::FindExcludedKeys() const {
+  return KeyRange{keys_->GetSortedUndeclaredKeys()}.Narrow(text_);
 }
 
 bool MemberState::CanCompleteUndeclaredKey() const {
   const wire::GrammarNode& key = GetKeyNode();
   // No object has a key for each character that could follow.
   if (!key.has_automaton() && string_.length() + 1 < key.maximum()) return true;
-  return CompletionSearch(key, FindAutomaton(*grammar_, key),
-                          ListExcludedSuffixes())
-      .HasCompletion(string_);
+  return CompletionSearch(key, FindAutomaton(*grammar_, key))
+      .HasCompletion(string_, FindExcludedKeys());
 }
 
 }  // namespace moeserve

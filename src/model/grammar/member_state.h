@@ -3,16 +3,15 @@
 
 #include <memory>
 #include <string>
-#include <string_view>
 #include <utility>
-#include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "model/grammar/key_range.h"
 #include "model/grammar/scalar_states.h"
 
 namespace moeserve {
 
-struct UsedKeys;  // The keys of one object so far. Immutable.
+struct UsedKeys;  // The keys of one object so far.
 
 // The progress within a MEMBERS node, outside its values. It consumes a byte
 // only if the key can still become one that the object lacks.
@@ -43,9 +42,9 @@ class MemberState {
       const;
   // Returns the automaton of that STRING, or -1.
   int GetAutomatonIndex() const;
-  // Within an undeclared key, returns the rest of each excluded key that starts
-  // like it, unless none can leave it without a completion.
-  std::vector<std::string_view> ListBlockingSuffixes() const;
+  // Within an undeclared key, returns the used keys that start like it,
+  // unless none can leave it without a completion.
+  KeyRange FindBlockingKeys() const;
 
   const std::shared_ptr<const UsedKeys>& keys() const { return keys_; }
   int value_node() const { return node_->children(child_index_); }
@@ -69,7 +68,7 @@ class MemberState {
   bool IsRequiredKey(int index) const;
   bool IsAvailableKey(int index) const;
   const wire::GrammarNode& GetKeyNode() const;
-  std::vector<std::string_view> ListExcludedSuffixes() const;
+  KeyRange FindExcludedKeys() const;
   bool CanCompleteUndeclaredKey() const;
 
   const wire::Grammar* grammar_;

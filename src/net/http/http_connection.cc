@@ -120,7 +120,8 @@ void HttpConnection::WaitUntilReadable() {
                                   is_waiting_until_readable_ = false;
                                   if (IsActive()) HandleReadable();
                                 };
-                                if (state_ == State::kResponding || !IsActive()) return read();
+                                if (state_ == State::kResponding || !IsActive())
+                                  return read();
                                 server_.input_queue_->AddTask(read);
                               });
 }
