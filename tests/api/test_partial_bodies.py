@@ -165,7 +165,7 @@ def test_unread_bodies_cost_no_cpu_time(start_cluster):
 
 
 def count_generated_tokens(cluster):
-    metrics = cluster.fetch_metrics(*cluster.get_processes("gateway"))
+    metrics = cluster.fetch_metrics(cluster.get_processes("gateway")[0])
     return int(re.search(r"^moeserve_gateway_completion_tokens_total (\d+)", metrics, re.M)[1])
 
 
