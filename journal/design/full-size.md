@@ -263,3 +263,8 @@ Simulation later [traced such gaps to the budget for moves](../bugs/serving/move
 
 The mixed cluster did not answer question 12. Its network carried only half of the 60 requests/s, and starving each of twelve workers in turn caused one burst of long gaps, on a worker of 0.8.0.
 The new gateway had 9 of those gaps and the old one 5. It also moved 112 streams against 17, without more good requests: 3,702 against 3,808.
+
+### Without the budget for moves
+
+Question 13: on VMs, does removing that budget bring the gaps over 500 ms back to those of 0.8.0? One machine has no real round trips or steal time, and the simulation only suggests it.
+Twenty workers answer that. Two different ones lose half of their cores for 10 s in every 20.
