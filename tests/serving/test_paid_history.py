@@ -123,6 +123,25 @@ def test_answer_is_paid_once_after_an_earlier_prompt_had_its_first_token(start_c
     assert get_cached_count(send_turn(client, PROMPT + reply + MESSAGE)) == 239
 
 
+def test_burst_of_unbilled_requests_pays_for_no_paid_system_prompt(start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_CACHE_FLAGS, expert_host_flag=SLOW_CALL_FLAGS)
+    ledger = get_ledger(cluster)
+    client = cluster.create_tenant(max_streams=None, expert_calls_per_second=None)
+    send_turn(client, PROMPT[:64] + MESSAGE).parse_json()
+    connections = []
+
+    for _ in range(4):  # The last ones have 300 neighbors without a bill.
+        connections += [client.send_request("POST", "/v1/completions", BODY | {
+            "prompt": PROMPT[:64] + [300 + len(connections) + index] * 2, "max_tokens": 3000})
+            for index in range(100)]
+        wait_until(lambda: ledger.count_requests() == 1 + len(connections), "the accepts",
+                   timeout=60)
+
+    assert ledger.run_sql("SELECT count(*) FROM requests WHERE cached_tokens < 64") == ["1"]
+    for connection in connections:
+        connection.close()
+
+
 def test_next_turn_is_refused_until_a_paused_gateway_commits_its_bill(start_cluster):
     cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
                             orchestrator_flag=NO_ADMISSION_LIMITS)

@@ -46,7 +46,7 @@ $$;
 
 -- Returns the most leading pages of a prompt that the prompt of a recent request also
 -- has, if they exceed `known_count` tokens. In each block, it passes at most 256 other
--- requests in each direction.
+-- requests in each direction. Pages that such a request got as cached are paid for.
 CREATE OR REPLACE FUNCTION find_shared_pages(tenant bigint, prompt_hashes bytea,
                                              known_count integer, requires_bill boolean)
 RETURNS TABLE (page_count integer, is_paid boolean) LANGUAGE sql STABLE AS $$
@@ -61,7 +61,7 @@ RETURNS TABLE (page_count integer, is_paid boolean) LANGUAGE sql STABLE AS $$
     LATERAL (
       SELECT count_common_elements(page_hashes, block_hashes, 6) AS hash_count, has_bill
       FROM (VALUES (true), (false)) AS directions (is_backward), LATERAL (
-        SELECT page_hashes, has_bill FROM (
+        SELECT page_hashes, payment.has_bill FROM (
           (SELECT id, page_hashes FROM prompt_prefixes
            WHERE is_backward AND tenant_id = tenant
              AND page_hashes >= low AND page_hashes < block_hashes
@@ -70,8 +70,13 @@ RETURNS TABLE (page_count integer, is_paid boolean) LANGUAGE sql STABLE AS $$
           (SELECT id, page_hashes FROM prompt_prefixes
            WHERE NOT is_backward AND tenant_id = tenant AND page_hashes >= block_hashes
              AND page_hashes < low || '\xffffffffffffff'::bytea
-           ORDER BY page_hashes LIMIT 256)) AS neighbors, find_recent_request(neighbors.id)
-        WHERE has_bill OR NOT requires_bill LIMIT 1) AS neighbor
+           ORDER BY page_hashes LIMIT 256)) AS neighbors,
+          find_recent_request(neighbors.id) AS request, LATERAL (
+            SELECT request.has_bill OR (
+              SELECT cached_tokens / 64 FROM requests WHERE id = neighbors.id)
+              >= 128 * block_index + count_common_elements(page_hashes, block_hashes, 6) - 1
+            OFFSET 0) AS payment (has_bill)
+        WHERE payment.has_bill OR NOT requires_bill LIMIT 1) AS neighbor
       ORDER BY hash_count DESC, has_bill DESC LIMIT 1) AS common
   WHERE known_count / 64 < count_hashed_pages(prompt_hashes)
   ORDER BY number LIMIT 1
