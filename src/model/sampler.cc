@@ -71,11 +71,12 @@ void ApplyRepetitionPenalty(const ExtendedSamplingOptions& options,
 std::span<const float> AdjustLogits(std::span<const float> logits,
                                     const SamplingOptions& options,
                                     std::span<const uint64_t> allowed_tokens,
+                                    bool is_free_text,
                                     std::span<const TokenId> previous_tokens) {
   const LogitAdjustments& adjustments = options.adjustments;
   const ExtendedSamplingOptions& extended = options.extended;
   const bool must_continue =
-      allowed_tokens.empty() &&
+      is_free_text && allowed_tokens.empty() &&
       std::ssize(previous_tokens) < extended.min_token_count;
   if (adjustments.empty() && allowed_tokens.empty() && !must_continue &&
       extended.repetition_penalty == 1) {
@@ -182,9 +183,12 @@ SampledToken SampleToken(std::span<const float> logits,
   thread_local ScratchArray<uint32_t> scratch;
   const std::span weights(scratch.Reserve(logits.size()), logits.size());
   const TokenId first_token = FindMaxLogit(logits);
+  const AllowedTokens allowed =
+      options.filter ? options.filter(previous_tokens) : AllowedTokens();
   const auto select_token = [&](std::span<const uint64_t> mask) {
     const std::span<const float> adjusted_logits =
-        AdjustLogits(logits, options, mask, previous_tokens);
+        AdjustLogits(logits, options, mask,
+                     /*is_free_text=*/allowed.mask.empty(), previous_tokens);
     TokenId token = adjusted_logits.data() == logits.data()
                         ? first_token
                         : FindMaxLogit(adjusted_logits);
@@ -195,8 +199,7 @@ SampledToken SampleToken(std::span<const float> logits,
     // Logits that are not finite can select a padding token.
     return std::min(token, vocabulary_size - 1);
   };
-  const auto [mask, get_second_mask] =
-      options.filter ? options.filter(previous_tokens) : AllowedTokens();
+  const auto& [mask, get_second_mask] = allowed;
   SampledToken result{.token = get_second_mask ? select_token({})
                                                : select_token(mask)};
   if (get_second_mask) {

@@ -45,8 +45,8 @@ struct ExtendedSamplingOptions {
 struct AllowedTokens {
   // A bit for each token, set if it is allowed. Empty if all are.
   std::span<const uint64_t> mask;
-  // If set, `mask` is unused, and a token is first drawn from all tokens. This
-  // returns an empty span to keep it, or the mask of a second draw.
+  // If set, a token is first drawn from all tokens, whatever `mask` allows.
+  // This returns an empty span to keep it, or the mask of a second draw.
   std::function<std::span<const uint64_t>(TokenId)> get_second_mask;
 };
 

@@ -189,6 +189,22 @@ TEST(SamplerTest, UnmaskedTokenDecidesWhetherTheFallbackApplies) {
   EXPECT_EQ(sample_token({3, 2, 1}), 2);
 }
 
+TEST(SamplerTest, MinTokenCountSuppressesNothingInAnUnmaskedFirstDraw) {
+  static constexpr uint64_t kMask[kSamplingBlockSize / 64] = {0b111};
+  SamplingOptions options{.temperature = 0};
+  options.extended.min_token_count = 5;
+  options.extended.end_tokens = {1};
+  const std::vector<float> logits = {2, 3, 1};
+  EXPECT_EQ(SampleToken(logits, options, {}).token, 0);
+
+  options.filter = [](auto) {
+    return AllowedTokens{kMask,
+                         [](TokenId) { return std::span<const uint64_t>(); }};
+  };
+
+  EXPECT_EQ(SampleToken(logits, options, {}).token, 1);
+}
+
 TEST(SamplerTest, ReturnsTokenInRangeForLogitsThatAreNotFinite) {
   for (const float value : {kInfinity, -kInfinity, std::nanf("")}) {
     for (const int stride : {1, 3}) {
