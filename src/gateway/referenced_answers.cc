@@ -63,7 +63,7 @@ std::optional<ChatMessage> DecodeAnswer(const RequestContext& context,
     if (error) answer.tool_calls.pop_back();
   }
   for (int index = 0; ToolCall & call : answer.tool_calls) {
-    call.id = MakeToolCallId(record.id, index++);
+    call.id = MakeToolCallId(record.id, index++, call.spelling);
     if (call.arguments.empty()) call.arguments = "{}";
   }
   return answer;

@@ -87,6 +87,7 @@ def test_text_marker_starts_calls_only_where_the_grammar_allows_them(tmp_path, s
     for text in ("<c>[", "<f>["):
         choice = get_streamed_choice(cluster, force_text(text) | {"stop": ["<", ">"]})
         assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", None)
+        assert f"assistant:{text}add(" in spell_prompt(cluster.make_client(), choice["message"])
     # With a format, only a call that the model writes without a mask is made.
     for text, content in [("<c>[", None), ("x<c>[", "[7]"), ("<x>[", "[7]"), ("<c>x[", "[7]")]:
         choice = get_streamed_choice(cluster, force_text(text) | make_format_fields({"const": [7]}))
@@ -142,9 +143,15 @@ def test_qwen3_format_makes_parallel_calls_and_renders_them(tmp_path, start_clus
         "return_token_ids": True})
     assert choice["message"]["tool_calls"][0]["function"]["name"] == "add"
     assert spell_tokens(choice["token_ids"]).startswith('<tool_call>\n{"arguments": {')
+    # Otherwise the next turn would pay for the call again.
+    assert spell_tokens(choice["token_ids"]) in spell_prompt(cluster.make_client(),
+                                                             choice["message"])
 
     message = max((choice["message"] for choice in choices),
                   key=lambda message: len(message["tool_calls"]))
+    # Ids from elsewhere have no spelling.
+    message["tool_calls"] = [call | {"id": f"other-{index}"}
+                             for index, call in enumerate(message["tool_calls"])]
     calls = [f'<tool_call>\n{{"name": "add", "arguments": {call["function"]["arguments"]}}}\n'
              "</tool_call>" for call in message["tool_calls"]]
     assert len(calls) > 1

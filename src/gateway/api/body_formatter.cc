@@ -16,7 +16,8 @@ std::string FormatToolCallsField(std::string_view choice_id,
   std::string field = R"(,"tool_calls":)";
   int index = 0;
   AppendJsonList(calls, field, [&](const ToolCall& call) {
-    AppendToolCall(choice_id, {index++, call.name, call.arguments},
+    AppendToolCall(choice_id,
+                   {index++, call.name, call.arguments, call.spelling},
                    /*is_delta=*/false, field);
   });
   return field;

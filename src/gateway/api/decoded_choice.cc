@@ -4,11 +4,15 @@
 #include <utility>
 
 #include "absl/strings/escaping.h"
+#include "absl/strings/numbers.h"
 #include "base/crypto.h"
 #include "fmt/format.h"
 
 namespace moeserve {
 namespace {
+
+constexpr std::string_view kToolCallIdPrefix = "call_";
+constexpr int kToolCallHashByteCount = 12;
 
 // Returns how many leading bytes of `escaped`, which is inside a JSON string,
 // stand for one byte of text. Only ASCII characters are escaped.
@@ -83,11 +87,31 @@ void AppendTokenOffsets(const DecodedChoice& choice, std::string_view body,
                  offset);
 }
 
-std::string MakeToolCallId(std::string_view choice_id, int index) {
-  constexpr int kHashByteCount = 12;
-  return "call_" + absl::BytesToHexString(
+std::string MakeToolCallId(std::string_view choice_id, int index,
+                           const ToolCallSpelling& spelling) {
+  std::string id = std::string(kToolCallIdPrefix) +
+                   absl::BytesToHexString(
                        ComputeSha256(fmt::format("{} {}", choice_id, index))
-                           .substr(0, kHashByteCount));
+                           .substr(0, kToolCallHashByteCount));
+  if (spelling != ToolCallSpelling()) {
+    id += fmt::format("_{}{}", spelling.is_name_last ? 'a' : 'n',
+                      spelling.marker_index);
+  }
+  return id;
+}
+
+ToolCallSpelling ExtractSpelling(std::string_view call_id) {
+  const size_t size = kToolCallIdPrefix.size() + 2 * kToolCallHashByteCount;
+  if (!call_id.starts_with(kToolCallIdPrefix) || call_id.size() <= size)
+    return {};
+  const std::string suffix(call_id.substr(size));
+  ToolCallSpelling spelling{.is_name_last = suffix.starts_with("_a")};
+  if ((spelling.is_name_last || suffix.starts_with("_n")) &&
+      absl::SimpleAtoi(suffix.substr(2), &spelling.marker_index) &&
+      spelling.marker_index >= 0) {
+    return spelling;
+  }
+  return {};
 }
 
 std::string MakeChoiceId(std::string_view request_id, int choice_index) {

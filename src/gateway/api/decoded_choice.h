@@ -45,8 +45,12 @@ void AppendTokenOffsets(const DecodedChoice& choice, std::string_view body,
                         size_t start_offset, std::string_view text_key,
                         size_t echo_size, std::vector<uint64_t>& offsets);
 
-// Returns the id of a call, which is the same on every gateway.
-std::string MakeToolCallId(std::string_view choice_id, int index);
+// Returns the id of a call, which is the same on every gateway. It carries the
+// spelling, so that the next turn's prompt can have the tokens of the output.
+std::string MakeToolCallId(std::string_view choice_id, int index,
+                           const ToolCallSpelling& spelling);
+// Returns the default for an id from elsewhere.
+ToolCallSpelling ExtractSpelling(std::string_view call_id);
 
 // Returns a name for a choice, which for the first one is `request_id`.
 std::string MakeChoiceId(std::string_view request_id, int choice_index);

@@ -97,7 +97,7 @@ void ResponsesApiFormatter::AddToken(TokenId token,
     if (!delta.name.empty()) {
       if (!text.empty()) AddDeltaEvent(text);
       CloseItem("completed");
-      calls_.push_back({delta.name});
+      calls_.push_back({.name = delta.name, .spelling = delta.spelling});
       AddOpeningEvent("response.output_item.added",
                       {{"output_index", GetOutputIndex()},
                        {"item", MakeCall(delta.index, "in_progress")}});
@@ -278,12 +278,13 @@ json::object ResponsesApiFormatter::MakeTrailer() const {
 
 json::object ResponsesApiFormatter::MakeCall(int index,
                                              const char* status) const {
-  return {{"id", MakeCallItemId(request_id_, index)},
-          {"type", "function_call"},
-          {"status", status},
-          {"call_id", MakeToolCallId(request_id_, index)},
-          {"name", calls_[index].name},
-          {"arguments", calls_[index].arguments}};
+  return {
+      {"id", MakeCallItemId(request_id_, index)},
+      {"type", "function_call"},
+      {"status", status},
+      {"call_id", MakeToolCallId(request_id_, index, calls_[index].spelling)},
+      {"name", calls_[index].name},
+      {"arguments", calls_[index].arguments}};
 }
 
 json::object ResponsesApiFormatter::MakeFinalResponse(

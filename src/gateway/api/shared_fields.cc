@@ -49,7 +49,7 @@ void AppendToolCall(std::string_view choice_id, const ToolCallDelta& call,
     output += R"("function":{)";
   } else {
     output += fmt::format(R"("id":"{}","type":"function","function":{{"name":)",
-                          MakeToolCallId(choice_id, call.index));
+                          MakeToolCallId(choice_id, call.index, call.spelling));
     AppendJsonString(call.name, output);
     output += ',';
   }

@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "boost/json.hpp"
 #include "fmt/format.h"
+#include "gateway/api/decoded_choice.h"
 #include "gateway/api/error.h"
 #include "model/grammar/json_literal.h"
 
@@ -26,6 +27,7 @@ absl::Status ReadCall(FieldReader& function, const json::value* id,
     ASSIGN_OR_RETURN(call.arguments, function.RequireString("arguments"));
   }
   if (id != nullptr && id->is_string()) call.id = id->get_string().c_str();
+  call.spelling = ExtractSpelling(call.id);
   message.tool_calls.push_back(std::move(call));
   return absl::OkStatus();
 }

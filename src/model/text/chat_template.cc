@@ -32,14 +32,23 @@ class PromptBuilder {
     const ToolFormat& format = *tokenizer_.tool_format();
     const ToolCallSyntax& syntax = format.call_syntax;
     if (!message.content.empty()) AppendText(format.text_separator);
-    if (syntax.marker && syntax.text_marker.empty())
-      AppendSymbols(SymbolString{ConvertToSymbol(*syntax.marker)});
-    AppendText(syntax.text_marker);
+    AppendMarker(syntax, calls[0].spelling.marker_index);
     for (const ToolCall& call : calls) {
-      AppendSymbols(&call == calls.data() ? syntax.prefix : syntax.separator);
-      AppendText(call.name);
-      AppendSymbols(syntax.infix);
-      AppendText(call.arguments);
+      std::u32string_view opening =
+          &call == calls.data() ? syntax.prefix : syntax.separator;
+      if (call.spelling.is_name_last && syntax.HasJsonCalls()) {
+        opening.remove_suffix(kNameKeyText.size());
+        AppendSymbols(opening);
+        AppendSymbols(kArgumentsKeyText);
+        AppendText(call.arguments);
+        AppendSymbols(kLastNameKeyText);
+        AppendText(call.name + '"');
+      } else {
+        AppendSymbols(opening);
+        AppendText(call.name);
+        AppendSymbols(syntax.infix);
+        AppendText(call.arguments);
+      }
     }
     AppendSymbols(syntax.suffix);
   }
@@ -50,6 +59,21 @@ class PromptBuilder {
   }
 
  private:
+  // An index from another model selects the usual marker.
+  void AppendMarker(const ToolCallSyntax& syntax, int index) {
+    const int other_index = index - ToolCallSpelling::kFirstOtherMarkerIndex;
+    if (other_index >= 0 &&
+        other_index < std::ssize(syntax.other_text_markers)) {
+      AppendText(syntax.other_text_markers[other_index]);
+    } else if (syntax.marker &&
+               (syntax.text_marker.empty() ||
+                index == ToolCallSpelling::kControlMarkerIndex)) {
+      AppendSymbols(SymbolString{ConvertToSymbol(*syntax.marker)});
+    } else {
+      AppendText(syntax.text_marker);
+    }
+  }
+
   void EncodeText() {
     if (text_.empty()) return;
     const std::vector<TokenId> tokens =

@@ -7,6 +7,20 @@
 #include "model/grammar/grammar.h"
 
 namespace moeserve {
+namespace {
+
+// `text` starts with the marker, or is empty for the control token.
+int FindMarkerIndex(const ToolCallSyntax& syntax, std::string_view text) {
+  if (text.empty() && !syntax.text_marker.empty())
+    return ToolCallSpelling::kControlMarkerIndex;
+  for (int index = 0; index < std::ssize(syntax.other_text_markers); ++index) {
+    if (text.starts_with(syntax.other_text_markers[index]))
+      return ToolCallSpelling::kFirstOtherMarkerIndex + index;
+  }
+  return 0;
+}
+
+}  // namespace
 
 OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
                              const GenerationRequest& request)
@@ -83,7 +97,10 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
   std::vector<ToolCallDelta> deltas;
   if (starts_calls) {
     const ToolCallSyntax& syntax = tokenizer_->tool_format()->call_syntax;
-    tool_call_parser_.emplace(syntax, only_tool_name_);
+    tool_call_parser_.emplace(
+        syntax, only_tool_name_,
+        FindMarkerIndex(syntax,
+                        has_text_marker ? marker_finder_->match() : ""));
     stop_tokens_.clear();
     ignore_eos_ = false;
     if (has_text_marker) {

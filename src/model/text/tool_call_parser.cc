@@ -6,7 +6,8 @@ namespace moeserve {
 
 void ApplyToolCallDelta(const ToolCallDelta& delta,
                         std::vector<ToolCall>& calls) {
-  if (delta.index == calls.size()) calls.push_back({delta.name});
+  if (delta.index == calls.size())
+    calls.push_back({.name = delta.name, .spelling = delta.spelling});
   calls.back().arguments += delta.arguments;
 }
 
@@ -14,7 +15,10 @@ void ToolCallParser::ConsumeSymbol(Symbol symbol,
                                    std::vector<ToolCallDelta>& deltas) {
   if (!only_tool_name_.empty() && !is_in_arguments_ &&
       skipped_count_ == kNameKeyText.size() && symbol == kArgumentsKeyText[0]) {
-    deltas.push_back({call_count_++, only_tool_name_});
+    deltas.push_back({call_count_++,
+                      only_tool_name_,
+                      "",
+                      {marker_index_, /*is_name_last=*/true}});
     skipped_count_ = kArgumentsKeyText.size();
     is_in_arguments_ = true;
     is_name_last_ = true;
@@ -25,7 +29,8 @@ void ToolCallParser::ConsumeSymbol(Symbol symbol,
   }
   if (!is_in_arguments_) {
     if (symbol != syntax_->infix[0]) return name_.push_back(symbol);
-    deltas.push_back({call_count_++, std::exchange(name_, {})});
+    deltas.push_back(
+        {call_count_++, std::exchange(name_, {}), "", {marker_index_}});
     skipped_count_ = syntax_->infix.size() - 1;
     is_in_arguments_ = true;
     return;

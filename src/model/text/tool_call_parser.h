@@ -10,20 +10,37 @@
 
 namespace moeserve {
 
+// Which of the syntax's alternatives a model wrote. The defaults are those of a
+// call from elsewhere.
+struct ToolCallSpelling {
+  friend bool operator==(const ToolCallSpelling&,
+                         const ToolCallSpelling&) = default;
+
+  static constexpr int kControlMarkerIndex = 1;
+  static constexpr int kFirstOtherMarkerIndex = 2;
+
+  // The usual marker, the control token in place of a text marker, or one of
+  // ToolCallSyntax::other_text_markers.
+  int marker_index = 0;
+  bool is_name_last = false;
+};
+
 struct ToolCall {
   friend bool operator==(const ToolCall&, const ToolCall&) = default;
 
   std::string name;
   std::string arguments;  // JSON text.
   std::string id;         // Only of a call in a prompt.
+  ToolCallSpelling spelling;
 };
 
-// Continues the call `index`. Only its first delta has the name, and has all of
-// it.
+// Continues the call `index`. Only its first delta has the spelling and the
+// name, and has all of that.
 struct ToolCallDelta {
   int index = 0;
   std::string name;
   std::string arguments;
+  ToolCallSpelling spelling;
 };
 
 // Applies `delta` to the calls that the earlier deltas have built.
@@ -35,9 +52,11 @@ void ApplyToolCallDelta(const ToolCallDelta& delta,
 class ToolCallParser {
  public:
   // `syntax` must outlive the parser. `only_tool_name` is that of the grammar.
-  ToolCallParser(const ToolCallSyntax& syntax, std::string only_tool_name)
+  ToolCallParser(const ToolCallSyntax& syntax, std::string only_tool_name,
+                 int marker_index = 0)
       : syntax_(&syntax),
         only_tool_name_(std::move(only_tool_name)),
+        marker_index_(marker_index),
         skipped_count_(syntax.prefix.size()) {}
 
   // Merges what `symbol` adds into `deltas`.
@@ -49,6 +68,7 @@ class ToolCallParser {
  private:
   const ToolCallSyntax* syntax_;
   std::string only_tool_name_;
+  int marker_index_;
   int skipped_count_;  // Fixed symbols that come next.
   int call_count_ = 0;
   std::string name_;
