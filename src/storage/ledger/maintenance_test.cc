@@ -176,6 +176,17 @@ TEST_F(MaintenanceTest, BudgetReadsFewDeadGrantsAndAllowances) {
       CountReads("allowances", "SELECT draw_allowance(id, 1) FROM tenants"), 3);
 }
 
+TEST_F(MaintenanceTest, PlanFromEmptyTablesReadsNoGrantOfOtherTenants) {
+  RunScript("VACUUM grants");
+
+  EXPECT_EQ(CountReads("grants", R"(
+    SELECT sum_spending('{2}', get_month_start());
+    INSERT INTO grants (request_id, epoch, tenant_id, lease_id, claim_id)
+      SELECT n, 1, 1, 1, 1 FROM generate_series(1, 1000) AS n;
+    SELECT sum_spending('{2}', get_month_start()))"),
+            0);
+}
+
 TEST_F(MaintenanceTest, HorizonOfATenantKeepsItsOldGrant) {
   ASSERT_OK(
       UpdateTenant(*connection_, {.name = "a", .monthly_expert_calls = 1}));

@@ -56,10 +56,10 @@ BEGIN
         WHERE tenant_id = id AND transaction_id >= horizon OFFSET 0) AS allowed
       UNION ALL
       SELECT unbilled.*, true FROM (
-        SELECT tenant_grants.* FROM horizons, LATERAL (
-          SELECT request_id, max(token_count) AS granted_tokens FROM grants
-          WHERE tenant_id = id AND transaction_id >= horizon
-          GROUP BY request_id OFFSET 0) AS tenant_grants OFFSET 0) AS granted,
+        SELECT request_id, max(token_count) AS granted_tokens FROM horizons, LATERAL (
+          SELECT request_id, token_count FROM grants
+          WHERE tenant_id = id AND transaction_id >= horizon OFFSET 0) AS tenant_grants
+        GROUP BY request_id) AS granted,
       LATERAL (
         SELECT tenant_id,
                CASE WHEN created_time < current_start AND created_time < greatest(
