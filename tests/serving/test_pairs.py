@@ -7,7 +7,6 @@ import re
 import select
 import signal
 import threading
-import time
 
 import pytest
 
@@ -15,8 +14,6 @@ from harness.load import NO_ADMISSION_LIMITS, freeze_processes, kill_processes
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 STREAM_COUNT = 6
-MAX_STREAM_COUNT = 96
-IDLE_SECONDS = 3
 
 
 def make_body(seed):
@@ -35,7 +32,7 @@ class Load:
         self.seeds = itertools.count()
         self.token_ids = {}
         self.stop_event = threading.Event()
-        self.pool = concurrent.futures.ThreadPoolExecutor(MAX_STREAM_COUNT)
+        self.pool = concurrent.futures.ThreadPoolExecutor(STREAM_COUNT)
 
     def run_streams(self):
         client = self.cluster.make_client()
@@ -44,25 +41,6 @@ class Load:
             stream = client.open_stream(make_body(seed)).read_to_end()
             assert stream.is_done and not stream.error, stream.error
             self.token_ids[seed] = stream.token_ids
-
-    def wait_for_growth(self, index, name, amount):
-        """Adds streams while that orchestrator has none: if its last prefill was slow, it gets
-        requests again only once the other is busy."""
-        expected = fetch_metric(self.cluster, index, name) + amount
-        busy_time = time.monotonic()
-
-        def has_grown():
-            nonlocal busy_time
-            if fetch_metric(self.cluster, index, "orchestrator_sessions") > 0:
-                busy_time = time.monotonic()
-            elif (time.monotonic() > busy_time + IDLE_SECONDS
-                  and len(self.futures) < MAX_STREAM_COUNT):
-                self.futures += [self.pool.submit(self.run_streams) for _ in range(STREAM_COUNT)]
-                busy_time = time.monotonic()
-                print(f"raised the load to {len(self.futures)} streams")
-            return fetch_metric(self.cluster, index, name) >= expected
-
-        wait_until(has_grown, f"{name} to grow")
 
     def __enter__(self):
         self.futures = [self.pool.submit(self.run_streams) for _ in range(STREAM_COUNT)]
@@ -82,6 +60,11 @@ def fetch_metric(cluster, index, name):
     return float(re.search(rf"^moeserve_{name} (\S+)$", text, re.MULTILINE)[1])
 
 
+def wait_for_growth(cluster, index, name, amount):
+    expected = fetch_metric(cluster, index, name) + amount
+    wait_until(lambda: fetch_metric(cluster, index, name) >= expected, f"{name} to grow")
+
+
 @pytest.fixture
 def start_pair(start_cluster):
     return lambda mode: start_cluster(
@@ -93,9 +76,9 @@ def start_pair(start_cluster):
 def test_both_workers_offload_and_free_their_mirrors(start_pair):
     cluster = start_pair("always")
 
-    with Load(cluster) as load:
+    with Load(cluster):
         for index in range(2):
-            load.wait_for_growth(index, "pair_offloads_total", 300)
+            wait_for_growth(cluster, index, "pair_offloads_total", 300)
 
     for index in range(2):
         wait_until(lambda: fetch_metric(cluster, index, "orchestrator_kv_reserved_bytes") == 0,
@@ -107,14 +90,14 @@ def test_both_workers_offload_and_free_their_mirrors(start_pair):
 def test_streams_continue_without_the_partner_and_use_it_again(start_pair, role):
     cluster = start_pair("always")
 
-    with Load(cluster) as load:
-        load.wait_for_growth(0, "pair_offloads_total", 100)
+    with Load(cluster):
+        wait_for_growth(cluster, 0, "pair_offloads_total", 100)
         with freeze_processes([cluster.get_pids(role)[1]]):
-            load.wait_for_growth(0, "orchestrator_generated_tokens_total", 200)
-        load.wait_for_growth(0, "pair_offloads_total", 100)
+            wait_for_growth(cluster, 0, "orchestrator_generated_tokens_total", 200)
+        wait_for_growth(cluster, 0, "pair_offloads_total", 100)
         kill_processes([cluster.get_pids(role)[1]], signal.SIGKILL)
-        load.wait_for_growth(0, "orchestrator_generated_tokens_total", 200)
-        load.wait_for_growth(0, "pair_offloads_total", 100)
+        wait_for_growth(cluster, 0, "orchestrator_generated_tokens_total", 200)
+        wait_for_growth(cluster, 0, "pair_offloads_total", 100)
 
 
 def test_mirror_yields_its_memory_to_a_long_prompt(start_cluster):
@@ -144,7 +127,6 @@ def test_a_light_load_uses_no_partner_in_auto_mode(start_pair):
     cluster = start_pair("auto")
 
     with Load(cluster):
-        wait_until(lambda: fetch_metric(cluster, 0, "orchestrator_generated_tokens_total") >= 500,
-                   "500 tokens")
+        wait_for_growth(cluster, 0, "orchestrator_generated_tokens_total", 500)
 
     assert fetch_metric(cluster, 0, "pair_mirrored_bytes_total") == 0

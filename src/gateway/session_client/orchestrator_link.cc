@@ -72,6 +72,8 @@ OrchestratorCandidate OrchestratorLink::MakeCandidate(
   candidate.address_hash = address_hash_;
   candidate.is_starved = pace_.is_starved();
   candidate.starvation_penalty = pace_.GetStarvationPenalty();
+  if (candidate.session_count == 0)
+    candidate.report_weight = pace_.GetReportWeight();
   candidate.can_send_pages =
       candidate.cached_token_count > 0 && CanSendPages(Clock::now());
   return candidate;

@@ -19,6 +19,8 @@ constexpr Duration kStarvationDecayTime = std::chrono::seconds(60);
 constexpr double kHalfShareStarvedSeconds = 0.5;
 // Bounds the time until an orchestrator has half of its share again, to 3 min.
 constexpr double kMaxStarvedSeconds = 10;
+// An idle orchestrator that really is slow gets a request after a few of these.
+constexpr double kReportHalfLifeSeconds = 1;
 
 }  // namespace
 
@@ -29,6 +31,7 @@ void OrchestratorPace::RecordLoad(const wire::OrchestratorLoad& load,
   // Without sessions, the report is that of the last pass. It starts no
   // starvation, but keeps one until a probe shows its end.
   const bool has_sessions = load.session_count() > 0;
+  idle_seconds_ = has_sessions ? 0 : idle_seconds_ + seconds;
   const double reported_fraction =
       std::max(has_sessions || is_starved_ ? load.gap_fraction() : 0,
                load.min_gap_fraction());
@@ -46,6 +49,10 @@ void OrchestratorPace::RecordLoad(const wire::OrchestratorLoad& load,
 
 double OrchestratorPace::GetStarvationPenalty() const {
   return starved_seconds_ / (starved_seconds_ + kHalfShareStarvedSeconds);
+}
+
+double OrchestratorPace::GetReportWeight() const {
+  return std::exp2(-idle_seconds_ / kReportHalfLifeSeconds);
 }
 
 }  // namespace moeserve

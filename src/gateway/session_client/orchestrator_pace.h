@@ -24,9 +24,14 @@ class OrchestratorPace {
   // should not get because it was starved in the last minutes.
   double GetStarvationPenalty() const;
 
+  // Returns the weight, in [0, 1], that its reported prefill time and expert
+  // profile still have. Only sessions update them.
+  double GetReportWeight() const;
+
  private:
   double gap_fraction_ = 0;
   bool is_starved_ = false;
+  double idle_seconds_ = 0;
   double starved_seconds_ = 0;  // Decays.
 };
 

@@ -89,6 +89,13 @@ struct ClusterLoad {
            candidate.min_gap_fraction > max_gap_fraction;
   }
 
+  // An outdated report must not keep away the sessions that would correct it.
+  double GetSecondsPerToken(const OrchestratorCandidate& candidate) const {
+    return std::lerp(min_thread_seconds_per_token / candidate.thread_count,
+                     candidate.prefill_seconds_per_token,
+                     candidate.report_weight);
+  }
+
   double GetOwnSessionFraction() const {
     return own_session_count / std::max(1.0, session_count);
   }
@@ -103,6 +110,7 @@ struct ClusterLoad {
   double penalty_weight = 0;
   bool has_spare_capacity = false;
   bool has_capacities = true;
+  double min_thread_seconds_per_token = std::numeric_limits<double>::max();
   double min_cross_entropy = std::numeric_limits<double>::max();
 };
 
@@ -135,6 +143,9 @@ ClusterLoad SumLoads(std::span<const OrchestratorCandidate> candidates) {
     load.session_count_slack += kSessionCountSlack;
     load.thread_count += candidate.thread_count;
     load.has_capacities &= candidate.session_capacity > 0;
+    load.min_thread_seconds_per_token =
+        std::min(load.min_thread_seconds_per_token,
+                 candidate.prefill_seconds_per_token * candidate.thread_count);
     load.min_cross_entropy = std::min(
         load.min_cross_entropy,
         candidate.expert_cross_entropy.value_or(load.min_cross_entropy));
@@ -164,7 +175,7 @@ double ComputeLoadSeconds(const OrchestratorCandidate& candidate,
   const double finish_seconds =
       candidate.prefill_delay_seconds +
       (request.token_count - candidate.cached_token_count) *
-          candidate.prefill_seconds_per_token;
+          cluster.GetSecondsPerToken(candidate);
   if (request.is_replay() || request.is_redirected) {
     return finish_seconds + kUrgentFullShareSeconds * std::pow(share_ratio, 4);
   }
@@ -180,7 +191,7 @@ double ComputeSharingSeconds(const OrchestratorCandidate& candidate,
       candidate.expert_cross_entropy.value_or(cluster.min_cross_entropy) -
       cluster.min_cross_entropy;
   return cluster.sharing_weight *
-         (kDivergenceSeconds * divergence +
+         (kDivergenceSeconds * candidate.report_weight * divergence +
           kLinkSeconds / std::sqrt(1 + candidate.own_session_count));
 }
 

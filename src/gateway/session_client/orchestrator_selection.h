@@ -41,8 +41,9 @@ struct OrchestratorCandidate {
   int own_session_count = 0;    // Those of this gateway.
   double session_capacity = 0;  // Zero if it is not reported.
   double min_gap_fraction = 0;
-  bool is_starved = false;  // These two are as in OrchestratorPace.
+  bool is_starved = false;  // These three are as in OrchestratorPace.
   double starvation_penalty = 0;
+  double report_weight = 1;
   double prefill_delay_seconds = 0;
   double prefill_seconds_per_token = 0;
   bool is_full = false;

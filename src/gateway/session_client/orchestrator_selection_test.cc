@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "gateway/session_client/orchestrator_pace.h"
 #include "gtest/gtest.h"
 
 namespace moeserve {
@@ -45,6 +46,26 @@ TEST(OrchestratorSelectionTest, RemovalMovesOnlyKeysOfRemovedCandidate) {
     }
   }
   EXPECT_NEAR(removed_key_count, 2000, 150);  // It has half of the threads.
+}
+
+TEST(OrchestratorSelectionTest, OutdatedReportsDoNotKeepAnOrchestratorIdle) {
+  std::vector<OrchestratorCandidate> candidates = {
+      {.address_hash = 11,
+       .session_count = 6,
+       .prefill_seconds_per_token = 1e-4,
+       .expert_cross_entropy = 3},
+      {.address_hash = 22,
+       .prefill_seconds_per_token = 1e-2,
+       .expert_cross_entropy = 4}};
+  OrchestratorPace pace;
+  const auto select_after = [&](Duration idle_time) {
+    pace.RecordLoad(/*load=*/{}, /*median_gap_fraction=*/0, idle_time);
+    candidates[1].report_weight = pace.GetReportWeight();
+    return SelectOrchestrator(candidates, {.token_count = 500});
+  };
+
+  EXPECT_EQ(select_after(std::chrono::seconds(1)), 0);
+  EXPECT_EQ(select_after(std::chrono::seconds(9)), 1);
 }
 
 // Returns the sessions of ten equal candidates, of which the first ones have a
