@@ -67,8 +67,8 @@ Any change of simulated timing flips some of their seeds. These are seeds 1 to 6
 | Admitted prompts are shorter than offered ones, on one machine at five times its capacity, % | 10 | 8.6, 4.9, 6.0, 7.7, 10.8, 6.2 | **10.5**, 3.8, 5.8, 8.4, 8.8, 7.3 |
 | Goodput that remains while the fastest of ten workers is cut off in an overload | 0.85 | 0.851, 0.858, 0.858, 0.853, 0.886, 0.891 | **0.809, 0.832, 0.806, 0.808**, 0.888, 0.853 |
 
-The first two have the same means as before. The first is required for seeds 1 to 3, and the second is an expected failure on its seed.
+The first two have the same means as before. The first is required for seeds 1 to 3, and the second was an expected failure on its seed.
 
-**The third is a regression,** from a mean of 0.866 to 0.833, and an expected failure. This policy alone does not cause it: with the cut at 4.8, 4.9, 5.0 and 5.1 s, seed 1 had a goodput of 87.5, 84.4, 88.1 and 90.4 before, and 89.9, 87.9, 87.0 and 87.9 with it.
+The second and third were [fixed later](../bugs/serving/mild-overload-loses-goodput.md). **The third was a regression,** from a mean of 0.866 to 0.833. This policy alone does not cause it: with the cut at 4.8, 4.9, 5.0 and 5.1 s, seed 1 had a goodput of 87.5, 84.4, 88.1 and 90.4 before, and 89.9, 87.9, 87.0 and 87.9 with it.
 Two of the ten workers are too slow for streams, so the lost one is at least an eighth of the capacity. The rest is the [overload signal](overload-signal.md), which puts all orchestrators into their cautious mode: without it the goodput during the cut is 3.7% higher,
 but in one seed only 98.98% of the admitted requests are good. I kept the signal. Two changes to routing, each on two seeds, gained nothing: a cost for a long present pass (−3.4%, −3.6%), and retries that skip full orchestrators in an overload (−3.3%, +3.2%).

@@ -13,6 +13,7 @@ In an overload, 92% of the admitted requests were good on 20 VM workers, and 73%
 
 A gateway sees the final refusals of all orchestrators. While they exceed a fifth of its requests, it marks each new session. An orchestrator then admits as in an overload, and between machines a marked prompt
 must start 150 ms earlier, though it can always wait 100 ms. With that much excess, a newer prompt takes its time.
+The threshold has [since become a third](../bugs/serving/mild-overload-loses-goodput.md).
 
 ## Each change's own gain
 

@@ -110,10 +110,6 @@ TEST_F(CellsTest, OneSlowWorkerInTenCostsAtMostTenPercentOfGoodput) {
   CheckSlowWorker(10 * kPeakRatePerWorker);
 }
 
-TEST_F(CellsTest, KnownIssueOneSlowWorkerInTenDuringAnOverload) {
-  ExpectKnownIssue([](int seed) { CheckSlowWorker(/*rate=*/80, seed); });
-}
-
 TEST_F(CellsTest, AdmittedRequestsAreGoodInAnOverloadWithShortRoundTrips) {
   for (int seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(seed);
@@ -179,15 +175,13 @@ TEST_P(CellsSeedTest, LossOfTheFastestWorkerNearCapacityStallsOnlyItsStreams) {
   CheckLossOfTheFastestWorker(/*rate=*/70, /*seed=*/GetParam());
 }
 
-// Admitted requests must be good; only a small loss of goodput is a known
-// issue.
-TEST_P(CellsSeedTest, KnownIssueATenthOfTheWorkersIsCutOffInAnOverload) {
-  const double goodput_fraction =
-      CheckPartitionOfTheFastestWorker(/*rate=*/70, /*seed=*/GetParam());
-  EXPECT_GE(goodput_fraction, 0.78);
-  ExpectKnownIssue([&](int /*seed*/) {
-    EXPECT_GE(goodput_fraction, kMinPartitionGoodputFraction);
-  });
+TEST_P(CellsSeedTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffInAnOverload) {
+  EXPECT_GE(CheckPartitionOfTheFastestWorker(/*rate=*/70, /*seed=*/GetParam()),
+            kMinPartitionGoodputFraction);
+}
+
+TEST_P(CellsSeedTest, OneSlowWorkerInTenCostsAtMostTenPercentInAnOverload) {
+  CheckSlowWorker(/*rate=*/80, /*seed=*/GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CellsSeedTest, testing::Values(1, 2, 3));

@@ -23,10 +23,8 @@ Scenario MakeOneMachineScenario(int core_count, double rate) {
 using SchedulingTest = LongSimulationTest;
 
 // The rate of `scenario` is its capacity. From `overload_factor` times that on,
-// not all requests may be good. At `biased_factor`, it is a known issue that
-// admitted prompts are too short.
-void ExpectNoCollapse(Scenario scenario, double overload_factor = 1.2,
-                      double biased_factor = 0) {
+// not all requests may be good.
+void ExpectNoCollapse(Scenario scenario, double overload_factor = 1.2) {
   const double capacity = scenario.traffic.rate;
   const SimulationResult baseline = RunScenario(scenario);
   EXPECT_GE(SumWorkload(baseline).GetGoodFraction(), kMinGoodFraction);
@@ -43,21 +41,12 @@ void ExpectNoCollapse(Scenario scenario, double overload_factor = 1.2,
     }
     EXPECT_GE(result.GetGoodputPerCore(), 0.95 * peak_goodput);
     EXPECT_GE(SumWorkload(result).GetAdmittedGoodFraction(), kMinGoodFraction);
-    const auto check_lengths = [&](int /*seed*/) {
-      EXPECT_NEAR(lengths.admitted, lengths.offered, 0.1 * lengths.offered);
-    };
-    if (factor == biased_factor) {
-      EXPECT_NEAR(lengths.admitted, lengths.offered, 0.13 * lengths.offered);
-      ExpectKnownIssue(check_lengths);
-    } else {
-      check_lengths(scenario.seed);
-    }
+    EXPECT_NEAR(lengths.admitted, lengths.offered, 0.1 * lengths.offered);
   }
 }
 
 TEST_F(SchedulingTest, OneMachineKeepsGoodputUnderOverload) {
-  ExpectNoCollapse(MakeOneMachineScenario(/*core_count=*/8, /*rate=*/22),
-                   /*overload_factor=*/1.2, /*biased_factor=*/5);
+  ExpectNoCollapse(MakeOneMachineScenario(/*core_count=*/8, /*rate=*/22));
 }
 
 TEST_F(SchedulingTest, ClusterKeepsGoodputUnderOverload) {
@@ -122,6 +111,29 @@ TEST_F(SchedulingTest, SuddenPromptFloodLeavesOthersGoodFromFirstSecond) {
 
   EXPECT_GE(SumWorkload(RunScenario(scenario)).GetGoodFraction(),
             kMinGoodFraction);
+}
+
+TEST_F(SchedulingTest, FloodBetweenSmallWorkersGetsNoOtherTenantRefused) {
+  Scenario scenario =
+      MakeClusterScenario(Layout::kBothRoles, /*worker_count=*/2, /*rate=*/4);
+  scenario.window = {6, 36};
+  scenario.cluster.core_count = 2;
+  scenario.cluster.network = {.median_delay = std::chrono::microseconds(100),
+                              .cpu_seconds_per_message = 20e-6,
+                              .cpu_seconds_per_byte = 0.5e-9};
+  scenario.traffic.workload.tenant_count = 10;
+  scenario.traffic.workload.prompt_mean = 280;
+  scenario.traffic.workload.output_mean = 20;
+  scenario.traffic.floods = {{.start_s = 6,
+                              .rate = 60,
+                              .request_count = 1800,
+                              .prompt_length = 500,
+                              .max_tokens = 20}};
+  for (const double speed : {0.6, 1.0}) {
+    scenario.cluster.speed = speed;
+    EXPECT_GE(SumWorkload(RunScenario(scenario)).GetGoodFraction(),
+              kMinGoodFraction);
+  }
 }
 
 TEST_F(SchedulingTest, ThreePercentStealTimeCostsAtMostTenPercentOfGoodput) {

@@ -145,15 +145,15 @@ TEST_F(GenerationTest, TriesEachOrchestratorOnceBeforeRefusing) {
 TEST_F(GenerationTest, ReportsAnOverloadAfterManyRefusals) {
   first_->is_refusing = true;
 
-  for (int index = 0; index < 12; ++index) {
+  for (int index = 0; index < 32; ++index) {
     failure_ = absl::OkStatus();
     Start();
     WaitForFailure().IgnoreError();
   }
 
-  ASSERT_EQ(first_->starts.size(), 12);
-  EXPECT_FALSE(first_->starts.at(10).is_cluster_overloaded());
-  EXPECT_TRUE(first_->starts.at(11).is_cluster_overloaded());
+  ASSERT_EQ(first_->starts.size(), 32);
+  EXPECT_FALSE(first_->starts.at(30).is_cluster_overloaded());
+  EXPECT_TRUE(first_->starts.at(31).is_cluster_overloaded());
 }
 
 TEST_F(GenerationTest, WaitsForNewOrchestratorAndReplaysKnownTokens) {

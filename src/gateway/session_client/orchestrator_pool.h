@@ -112,10 +112,10 @@ class OrchestratorPool {
   TenantStreams& tenant_streams() { return tenant_streams_; }
 
  private:
-  // Refusals per admission. The stricter admission of an overload refuses more
-  // itself, so a lower value would prolong a mild one.
-  static constexpr double kOverloadRefusalFraction = 0.25;
-  static constexpr int kMaxBurstRefusalCount = 10;
+  // Refusals per admission. The stricter admission of a severe overload refuses
+  // more itself, so a lower value would prolong a mild one.
+  static constexpr double kOverloadRefusalFraction = 0.5;
+  static constexpr int kMaxBurstRefusalCount = 30;
 
   struct Entry {
     std::shared_ptr<OrchestratorLink> link;

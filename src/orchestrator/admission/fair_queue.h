@@ -45,6 +45,11 @@ class FairQueue {
   bool IsFarBehind(const TenantAccount& account, bool is_replay,
                    const TenantAccount& other) const;
 
+  // Returns whether `account` has burst credit left.
+  bool IsBelowShare(const TenantAccount& account) const {
+    return account.finish_tag < virtual_time_;
+  }
+
   // Returns whether a replay of `account` precedes an idle tenant's request.
   bool HasReplayCredit(const TenantAccount& account) const;
 

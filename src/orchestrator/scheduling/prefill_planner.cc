@@ -35,8 +35,7 @@ constexpr int kRemoteCohortRowCount = 768;
 constexpr double kMaxRemoteCohortSeconds = 0.1;
 constexpr int kMinRemoteCohortRowCount = 128;
 // Seconds of a prefill pass in queues, above which more work in flight would
-// only delay first tokens. An overload starts prompts with less slack than a
-// burst.
+// only delay first tokens. A severe overload starts prompts with less slack.
 constexpr double kMaxBurstQueueSeconds = 0.25;
 constexpr double kMaxOverloadQueueSeconds = 0.13;
 // The least fraction of the machine that prefill plans with, and of the window
@@ -47,7 +46,10 @@ constexpr double kMinPrefillFraction = 0.25;
 // if all of it is cached. Their sum is below the burst credit, so a small
 // tenant stays ahead of a flood.
 constexpr double kWaitRankSeconds = 0.5;
-constexpr double kCacheRankSeconds = 0.2;
+constexpr double kRemoteCacheRankSeconds = 0.2;
+// On one machine the credit is in proportion to the cached part, which favors
+// short prompts.
+constexpr double kLocalCacheRankSeconds = 0.15;
 // Between machines, a shorter cached prefix ranks like this part of its prompt.
 // A tenant's prefix is less of a long prompt, which would be refused more
 // often.
@@ -107,12 +109,25 @@ void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
       (group == committed_groups_.end() || group->second.expired());
   if (!can_expire) committed_position_count_ += sequence->tokens.size();
   // On one machine, this orchestrator sees all refusals itself.
-  if (sequence->request.is_cluster_overloaded && !cost_model_.HasLocalExperts())
+  if (sequence->request.is_cluster_overloaded &&
+      !cost_model_.HasLocalExperts()) {
     overload_detector_.RecordOverload(kReportedOverloadAdmissionCount);
+    severe_admission_count_ = kReportedOverloadAdmissionCount;
+  }
+  if (sequence->request.is_new()) {
+    flood_detector_.RecordPrompt(sequence->request.tenant,
+                                 sequence->tokens.size(),
+                                 sequence->request.tenant_stream_fraction);
+  }
   const bool has_wait_limit =
       IsOverloaded() && !sequence->request.is_tenant_flooding;
   entries_.push_back({std::move(sequence), can_expire,
                       can_expire && should_redirect, has_wait_limit});
+}
+
+void PrefillPlanner::RecordAdmission() {
+  overload_detector_.RecordAdmission();
+  severe_admission_count_ = std::max(0, severe_admission_count_ - 1);
 }
 
 void PrefillPlanner::CommitGroup(uint64_t group_id) {
@@ -144,8 +159,9 @@ void PrefillPlanner::UpdateWindow() {
                              kMaxRemoteCohortSeconds / GetServiceSeconds(row),
                              kMinRemoteCohortRowCount, kRemoteCohortRowCount);
     // The queue time shows what other orchestrators take of the hosts.
-    const double max_queue_seconds =
-        IsOverloaded() ? kMaxOverloadQueueSeconds : kMaxBurstQueueSeconds;
+    const double max_queue_seconds = IsSeverelyOverloaded()
+                                         ? kMaxOverloadQueueSeconds
+                                         : kMaxBurstQueueSeconds;
     const double queue_factor =
         max_queue_seconds /
         std::max(max_queue_seconds,
@@ -188,6 +204,10 @@ void PrefillPlanner::UpdatePlan() {
   for (Entry& entry : entries_) {
     const RowLoad load = entry.sequence->GetUnscheduledLoad();
     entry.can_expire &= entry.sequence->is_waiting();
+    entry.is_protected =
+        IsOverloaded() && entry.sequence->request.is_new() &&
+        flood_detector_.IsFloodedByOthers(entry.sequence->request.tenant) &&
+        fair_queue_.IsBelowShare(*entry.sequence->account);
     entry.service_seconds = GetServiceSeconds(load);
     entry.latest_start_time =
         entry.sequence->deadline - PredictPrefillTime(load);
@@ -266,6 +286,15 @@ Duration PrefillPlanner::GetGraceTime() const {
          FromSeconds(options_.headroom * ToSeconds(options_.first_token_limit));
 }
 
+// A flood always has a newer prompt, so it would take the turn of any that
+// expires between two launches.
+bool PrefillPlanner::IsLate(const Entry& entry, TimePoint now) const {
+  return entry.can_expire &&
+         now > entry.latest_start_time + (entry.is_protected
+                                              ? options_.first_token_limit
+                                              : GetGraceTime());
+}
+
 Duration PrefillPlanner::PredictWaitTime(RowLoad in_flight_load) const {
   // Cohorts in flight are half done, and the excess of an overload will expire.
   return FromSeconds(
@@ -330,8 +359,7 @@ std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(
     const bool is_deferred = IsDeferrable(sequence.request) &&
                              slack > options_.first_token_limit &&
                              !in_flight_load.empty();
-    const bool is_late =
-        entry.can_expire && slack < -GetGraceTime() && !is_nearly_idle;
+    const bool is_late = IsLate(entry, now) && !is_nearly_idle;
     if (!entry.should_redirect && !is_deferred && !is_late &&
         slack <= max_slack && !sequence.is_stopped() &&
         !sequence.GetUnscheduledLoad().empty() &&
@@ -388,11 +416,14 @@ double PrefillPlanner::GetFairRank(const Entry& entry, TimePoint now) const {
   if (cached_count > 0 && !cost_model_.HasLocalExperts())
     cached_count = std::max(cached_count,
                             kMinRankedCacheFraction * sequence.tokens.size());
+  const double cache_rank_seconds = cost_model_.HasLocalExperts()
+                                        ? kLocalCacheRankSeconds
+                                        : kRemoteCacheRankSeconds;
   return fair_queue_.GetStartTag(*sequence.account,
                                  sequence.request.is_accepted()) +
          entry.can_expire *
              (kWaitRankSeconds * wait_fraction -
-              kCacheRankSeconds * cached_count / sequence.tokens.size()) /
+              cache_rank_seconds * cached_count / sequence.tokens.size()) /
              sequence.account->weight;
 }
 
@@ -429,7 +460,7 @@ std::vector<std::shared_ptr<Sequence>> PrefillPlanner::ListExpiredSequences(
   for (const Entry& entry : entries_) {
     if (!entry.can_expire || !entry.sequence->is_waiting()) continue;
     if (entry.should_redirect ||
-        (entry.latest_start_time + GetGraceTime() < now &&
+        (IsLate(entry, now) &&
          !(IsNearlyIdle(in_flight_load) && can_admit(*entry.sequence)))) {
       sequences.push_back(entry.sequence);
     }

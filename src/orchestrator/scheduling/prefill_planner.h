@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "base/latency_limits.h"
+#include "orchestrator/admission/flood_detector.h"
 #include "orchestrator/scheduling/decode_planner.h"
 #include "protocol/session/overload_detector.h"
 
@@ -37,11 +38,16 @@ class PrefillPlanner {
   void CommitGroup(uint64_t group_id);
 
   // The ratio of these calls distinguishes a burst from an overload.
-  void RecordAdmission() { overload_detector_.RecordAdmission(); }
+  void RecordAdmission();
   void RecordRefusal() { overload_detector_.RecordRefusal(); }
   // Call it periodically; see OverloadDetector.
   void ExpireRefusals() { overload_detector_.ExpireRefusals(); }
   bool IsOverloaded() const { return overload_detector_.IsOverloaded(); }
+  // Returns whether a gateway has recently reported the overload. Only then
+  // does admission between machines give up capacity for margins.
+  bool IsSeverelyOverloaded() const {
+    return IsOverloaded() && severe_admission_count_ > 0;
+  }
 
   // Returns whether a late request would delay no other prompt.
   bool HasIdlePrefill(RowLoad in_flight_load) const;
@@ -101,6 +107,8 @@ class PrefillPlanner {
     bool can_expire = false;
     bool should_redirect = false;
     bool has_wait_limit = false;  // It arrived during an overload.
+    // Its tenant is below its share, in an overload that others cause.
+    bool is_protected = false;
     double service_seconds = 0;
     TimePoint latest_start_time;
     Duration launch_duration{};  // From its first cohort to the next prompt's.
@@ -112,6 +120,7 @@ class PrefillPlanner {
   Duration GetOverloadMargin(const Entry& entry) const;
   // Returns for how long after its latest start time a prompt may still start.
   Duration GetGraceTime() const;
+  bool IsLate(const Entry& entry, TimePoint now) const;
   bool IsNearlyIdle(RowLoad in_flight_load) const;
   bool HasExcessBacklog(const TenantAccount& account) const;
   // Returns whether `entries`, launched in order from `start_time`, are all
@@ -140,6 +149,8 @@ class PrefillPlanner {
   double service_rate_ = 1;
   TimePoint paced_launch_time_;
   OverloadDetector overload_detector_;
+  int severe_admission_count_ = 0;  // Until the last report ends.
+  FloodDetector flood_detector_;
 };
 
 }  // namespace moeserve

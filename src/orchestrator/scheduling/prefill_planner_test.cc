@@ -113,6 +113,7 @@ TEST_F(PrefillPlannerTest, GatewayStartsARemoteOverloadThatAdmissionsEnd) {
   AddPrompt({.is_cluster_overloaded = true}, 100);
   prefill_planner_.RecordAdmission();
   EXPECT_TRUE(prefill_planner_.IsOverloaded());
+  EXPECT_TRUE(prefill_planner_.IsSeverelyOverloaded());
 
   for (int index = 0; index < 10; ++index) prefill_planner_.RecordAdmission();
 

@@ -65,7 +65,8 @@ bool PrefillScheduler::TryRefuseBeforeFetch(
   if (!request.is_new() || request.group_id != 0 ||
       request.wait_time <
           context_.options.first_token_limit * kRetryWaitFraction ||
-      CanAdmit(MakeAdmissionPolicy(!planner_.IsOverloaded()), *sequence)) {
+      CanAdmit(MakeAdmissionPolicy(!planner_.IsSeverelyOverloaded()),
+               *sequence)) {
     return false;
   }
   sequence->TransitionTo(Sequence::State::kQueued);
@@ -167,7 +168,7 @@ SegmentList PrefillScheduler::FormCohort(RowLoad active_load, TimePoint now,
   ClearMemoryWaits();
   while (has_room()) {
     const AdmissionPolicy policy =
-        MakeAdmissionPolicy(!planner_.IsOverloaded());
+        MakeAdmissionPolicy(!planner_.IsSeverelyOverloaded());
     const std::shared_ptr<Sequence> sequence = planner_.SelectSequence(
         [&](const Sequence& waiting) {
           if (CanAdmit(policy, waiting)) return true;
@@ -199,7 +200,8 @@ SegmentList PrefillScheduler::FormCohort(RowLoad active_load, TimePoint now,
 
 void PrefillScheduler::RefuseExpiredSequences(TimePoint now) {
   if (planner_.queued_seconds() == 0) return;
-  const AdmissionPolicy policy = MakeAdmissionPolicy(!planner_.IsOverloaded());
+  const AdmissionPolicy policy =
+      MakeAdmissionPolicy(!planner_.IsSeverelyOverloaded());
   const auto can_admit = [&](const Sequence& waiting) {
     return CanAdmit(policy, waiting);
   };
