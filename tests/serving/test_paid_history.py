@@ -134,8 +134,8 @@ def test_burst_of_unbilled_requests_pays_for_no_paid_system_prompt(start_cluster
         connections += [client.send_request("POST", "/v1/completions", BODY | {
             "prompt": PROMPT[:64] + [300 + len(connections) + index] * 2, "max_tokens": 3000})
             for index in range(100)]
-        wait_until(lambda: ledger.count_requests() == 1 + len(connections), "the accepts",
-                   timeout=60)
+        wait_until(lambda: ledger.run_sql("SELECT count(*) - 1 FROM requests")
+                   == [str(len(connections))], "the accepts")
 
     assert ledger.run_sql("SELECT count(*) FROM requests WHERE cached_tokens < 64") == ["1"]
     for connection in connections:
