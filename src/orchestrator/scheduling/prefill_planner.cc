@@ -59,6 +59,9 @@ constexpr double kMinRankedCacheFraction = 0.5;
 // keeps regardless. See journal/design/overload-signal.md.
 constexpr double kOverloadMarginFraction = 0.15;
 constexpr double kMinOverloadWaitFraction = 0.1;
+// The part of that limit before its deadline at which a protected prompt
+// expires.
+constexpr double kRefusalMarginFraction = 0.1;
 // The rate, per admission, and the size of the OverloadDetector's bucket.
 constexpr double kBurstRefusalFraction = 0.02;
 constexpr int kMaxBurstRefusalCount = 20;
@@ -287,12 +290,12 @@ Duration PrefillPlanner::GetGraceTime() const {
 }
 
 // A flood always has a newer prompt, so it would take the turn of any that
-// expires between two launches.
+// expires between two launches. A refusal must still precede the deadline.
 bool PrefillPlanner::IsLate(const Entry& entry, TimePoint now) const {
-  return entry.can_expire &&
-         now > entry.latest_start_time + (entry.is_protected
-                                              ? options_.first_token_limit
-                                              : GetGraceTime());
+  return entry.can_expire && now > entry.latest_start_time + GetGraceTime() &&
+         !(entry.is_protected &&
+           now < entry.sequence->deadline -
+                     options_.first_token_limit * kRefusalMarginFraction);
 }
 
 Duration PrefillPlanner::PredictWaitTime(RowLoad in_flight_load) const {
