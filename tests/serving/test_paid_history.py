@@ -127,12 +127,12 @@ def test_burst_of_unbilled_requests_pays_for_no_paid_system_prompt(start_cluster
     cluster = start_cluster(orchestrator_flag=NO_CACHE_FLAGS, expert_host_flag=SLOW_CALL_FLAGS)
     ledger = get_ledger(cluster)
     client = cluster.create_tenant(max_streams=None, expert_calls_per_second=None)
-    send_turn(client, PROMPT[:64] + MESSAGE).parse_json()
+    send_turn(client, PROMPT[:64] + [1023] * 10).parse_json()  # It sorts after all others.
     connections = []
 
     for _ in range(4):  # The last ones have 300 neighbors without a bill.
         connections += [client.send_request("POST", "/v1/completions", BODY | {
-            "prompt": PROMPT[:64] + [300 + len(connections) + index] * 2, "max_tokens": 3000})
+            "prompt": PROMPT[:64] + [300 + len(connections) + index] * 10, "max_tokens": 3000})
             for index in range(100)]
         wait_until(lambda: ledger.run_sql("SELECT count(*) - 1 FROM requests")
                    == [str(len(connections))], "the accepts")
