@@ -268,3 +268,18 @@ The new gateway had 9 of those gaps and the old one 5. It also moved 112 streams
 
 Question 13: on VMs, does removing that budget bring the gaps over 500 ms back to those of 0.8.0? One machine has no real round trips or steal time, and the simulation only suggests it.
 Twenty workers answer that. Two different ones lose half of their cores for 10 s in every 20.
+
+The cluster had twenty Zen 4 workers, idle round trips of 1.2 to 3.3 ms, and 5 to 8% of steal time under load, and cost 58 core-hours. It ran 150 requests/s for 100 s. Rows are in the order of the runs,
+and 600 streams of each matched the reference. The new build was c7cc27e8 with fixes outside the data plane.
+
+| Build | Good | Gaps over 500 ms, by the gateways | Moves | Prefill for each request | Queues in a gap, ms |
+|---|---|---|---|---|---|
+| New | 97.9% | 0 | 881 | 650 | 20.2 |
+| 0.8.0 | 83.2% | 1 | 361 | 626 | 28.9 |
+| New | 78.2% | 110 | 335 | 658 | 23.9 |
+| 0.8.0 | 70.9% | 0 | 269 | 626 | 29.2 |
+| New | 89.0% | 53 | 285 | 635 | 24.1 |
+| 0.8.0 | 85.7% | 1 | 735 | 686 | 27.7 |
+
+The new build was better in each pair, but the runs drift by more than that. **The answer is no:** two of its runs still had long gaps. The 53 came in the first second of two episodes, before any move can help,
+and the 110 in one second without an episode of mine. So the budget explained the recurring gaps, and something else makes the first pass after a starvation slower. Load hosts were starved for up to 76 s in all runs but the second.

@@ -69,3 +69,19 @@ def test_installs_despite_earlier_state_and_exchanges_roles_without_a_failed_req
         assert stopped_units == [("first", "gateway-0"), ("second", "orchestrator"),
                                  ("second", "expert-host")]
         assert_billed_once(client, load.streams)
+
+
+def test_gives_a_host_another_role_that_has_the_same_port():
+    package_file = find_package("*.deb")
+    inventory = INVENTORY.replace("FIRST_ROLES", '["gateway"]').replace(
+        '"controller"]}', '"controller", "expert-host"]}') + """
+ports = {orchestrator-metrics = 9200, expert-host-metrics = 9200}
+hosts.third = {address = "10.9.0.13", roles = ["orchestrator"]}
+"""
+    with create_hosts({f"control-{number}": f"10.9.0.{number}" for number in (1, 2, 3)} | {
+            "first": "10.9.0.11", "second": "10.9.0.12", "third": "10.9.0.13"}) as deployment:
+        for role in ("orchestrator", "expert-host"):
+            deployment.inventory_file.write_text(inventory.replace("SECOND_ROLES", f'["{role}"]'))
+            stopped_units = deployment.run_playbook(package_file)
+
+        assert stopped_units == [("second", "orchestrator")]

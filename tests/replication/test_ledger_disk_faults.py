@@ -54,6 +54,19 @@ def test_a_running_primary_that_cannot_open_its_tables_is_replaced():
         assert "Permission denied" in health.parse_json(503)["fault"]
 
 
+@mark_known_issue("the disk probe checks only the table files that exist")
+def test_a_running_primary_that_has_lost_its_tables_is_unhealthy():
+    with run_backed_up_ledger() as ledger:
+        primary = ledger.wait_for_primary()
+        monitor = Client(f"http://{primary.address}:2377", None)
+        oid = ledger.run_sql(primary, "SELECT oid FROM pg_database WHERE datname = 'moeserve'")
+
+        primary.run("rm", "-r", f"{DATA_DIRECTORY}/base/{oid}")
+
+        with check_known_issue():
+            wait_until(lambda: monitor.request("GET", "/health").status == 503, "503", timeout=3)
+
+
 def test_a_crashed_primary_that_cannot_be_promoted_yields():
     with run_loaded_ledger() as (ledger, load):
         primary = ledger.wait_for_primary()

@@ -8,13 +8,15 @@ import fcntl
 import json
 import os
 import subprocess
+import tomllib
 from pathlib import Path
 from typing import Any, Callable
 
 from ansible.module_utils import moeserve_installer as installer
 from ansible.module_utils.basic import AnsibleModule
-from ansible.module_utils.moeserve_common import (RolloutError, fetch_body, fetch_json,
-                                                  list_ledger_problems, run_command, wait_for_check)
+from ansible.module_utils.moeserve_common import (CONFIG_DIRECTORY, RolloutError, fetch_body,
+                                                  fetch_json, list_ledger_problems, run_command,
+                                                  wait_for_check)
 
 UNIT_DIRECTORY = Path("/etc/systemd/system")
 PATRONI_CONFIG_FILE = "/var/lib/moeserve-ledger/patroni.yml"
@@ -33,6 +35,13 @@ def is_active(unit_name: str) -> bool:
 def read_stop_timeout_seconds(unit_name: str) -> int:
     text = (UNIT_DIRECTORY / unit_name).read_text()
     return int(text.partition("TimeoutStopSec=")[2].split()[0])
+
+
+def read_listen_addresses(unit_name: str) -> set[str]:
+    """Only the units of nodes have ports that the inventory sets."""
+    path = CONFIG_DIRECTORY / Path(unit_name.removeprefix("moeserve-")).with_suffix(".toml")
+    flags = tomllib.loads(path.read_text()) if path.exists() else {}
+    return {flags[name] for name in ("listen", "metrics-listen", "peer-listen") if name in flags}
 
 
 def is_healthy(unit: Unit) -> bool:
@@ -179,6 +188,9 @@ class Host:
         down_units = [unit for unit in self.units if self.is_down(unit)]
         self.install_files()
         for unit in down_units:
+            for name in self.list_obsolete_units():
+                if read_listen_addresses(name) & read_listen_addresses(unit["name"]):
+                    self.remove_units(name.removeprefix("moeserve-"))
             self.restart_unit(unit)
         run_command("systemctl", "start", "moeserve.target")
 

@@ -7,6 +7,7 @@
 **Cause.** The step that starts new units runs on all hosts at once, and installing a host's archive first stopped its obsolete units.
 
 **Fix.** Installing keeps them. Only the step for removals stops them, in batches and in a healthy cluster.
+A tester of this fix, a model, then showed that two roles with the same metrics port could never be exchanged. An obsolete unit that has a new one's port therefore still stops first.
 
 **Cost.** Until then, such a host runs both its old and its new roles, and needs the memory for both.
 

@@ -7,7 +7,7 @@
 **Cause.** The disk probe wrote beside the data directory, and the check of the data read only two control files. The monitor's sessions were already open, and kept answering.
 
 **Fix.** The probe checks that the member may open each file of `base` and `global`. A new session as the probe was rejected: it also fails at `max_connections`, and reads only catalogs.
-An I/O error in one block of a table is still not a reason to fail over.
+**Still open:** a tester of this fix, a model, deleted the database's directory, which the probe does not notice; nor does it notice an I/O error in a table. That needs the catalog's list of files.
 
 **Cost.** About 1,300 `access` calls a second.
 
