@@ -6,6 +6,7 @@
 
 #include "base/parallel_tasks.h"
 #include "base/status_macros.h"
+#include "bench/progress.h"
 #include "bench/response_parser.h"
 #include "model/generation_request.h"
 
@@ -69,6 +70,27 @@ absl::StatusOr<bool> FetchRequestUsage(const Deployment& deployment,
   }
 }
 
+struct UnsettledRequest {
+  RequestRecord* record = nullptr;
+  bool is_awaiting_settlement = false;
+  std::optional<Usage> first_usage;
+  TimePoint first_read_time;
+  TimePoint last_read_time;
+};
+
+void ReportLateBill(const UnsettledRequest& request, bool is_allowed) {
+  RequestRecord& record = *request.record;
+  const std::string description = fmt::format(
+      "the request ended before its gateway had settled it, with {} of the {} "
+      "tokens read; {:.1f} s later it had {}",
+      request.first_usage.value_or(Usage()).completion_tokens,
+      record.tokens.size(),
+      ToSeconds(request.last_read_time - request.first_read_time),
+      record.usage.value_or(Usage()).completion_tokens);
+  PrintProgress("late bill of {}: {}", record.id, description);
+  if (!is_allowed) record.AddViolation(ViolationKind::kWrongBill, description);
+}
+
 }  // namespace
 
 void CheckUsage(BillingRates rates, RequestRecord& record) {
@@ -109,11 +131,11 @@ void CheckUsage(BillingRates rates, RequestRecord& record) {
 
 absl::Status FetchMissingUsage(const Deployment& deployment,
                                std::vector<RequestRecord>& records,
-                               TimePoint deadline) {
-  std::vector<RequestRecord*> unsettled;
+                               TimePoint deadline, bool allows_late_bills) {
+  std::vector<UnsettledRequest> unsettled;
   for (RequestRecord& record : records) {
     if (!record.id.empty() && record.outcome != Outcome::kCompleted) {
-      unsettled.push_back(&record);
+      unsettled.push_back({&record});
     }
   }
   // In rounds, so that a lost gateway's requests delay no other's first read.
@@ -126,14 +148,25 @@ absl::Status FetchMissingUsage(const Deployment& deployment,
                 "--check-timeout expired after {} of {} unfinished requests",
                 index, unsettled.size()));
           }
+          UnsettledRequest& request = unsettled[index];
           ASSIGN_OR_RETURN(
-              const bool is_awaiting_settlement,
-              FetchRequestUsage(deployment, deadline, *unsettled[index]));
-          if (!is_awaiting_settlement) unsettled[index] = nullptr;
+              request.is_awaiting_settlement,
+              FetchRequestUsage(deployment, deadline, *request.record));
+          request.last_read_time = Clock::now();
+          if (!is_reread) {
+            request.first_read_time = request.last_read_time;
+            request.first_usage = request.record->usage;
+          }
           return absl::OkStatus();
         }));
-    std::erase(unsettled, nullptr);
-    if (unsettled.empty() || Clock::now() >= deadline) return absl::OkStatus();
+    const bool is_last_round = Clock::now() >= deadline;
+    std::erase_if(unsettled, [&](const UnsettledRequest& request) {
+      if (request.is_awaiting_settlement && !is_last_round) return false;
+      if (is_reread || request.is_awaiting_settlement)
+        ReportLateBill(request, allows_late_bills);
+      return true;
+    });
+    if (unsettled.empty()) return absl::OkStatus();
     std::this_thread::sleep_for(kUsagePollInterval);
   }
 }

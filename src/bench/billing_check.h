@@ -17,9 +17,11 @@ void CheckUsage(BillingRates rates, RequestRecord& record);
 // Asks the servers for the usage of accepted requests that ended without one,
 // waiting until `deadline` for each to leave the `running` state, and for the
 // late settlement of a bill that is not final and lacks its gateway's report.
+// Each such bill is printed with its delay, and is a violation unless
+// `allows_late_bills`.
 absl::Status FetchMissingUsage(const Deployment& deployment,
                                std::vector<RequestRecord>& records,
-                               TimePoint deadline);
+                               TimePoint deadline, bool allows_late_bills);
 
 // Returns the /v1/usage totals of the tenants 0 to `tenant_count` - 1. Repeats
 // failed requests until `deadline`.

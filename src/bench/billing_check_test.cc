@@ -59,11 +59,12 @@ TEST(BillingCheckTest, DetectsMissingUsageAndWrongPromptLength) {
 // A client that read 10 tokens before the load ended.
 class LateSettlementTest : public testing::Test {
  protected:
-  void StartFetch() {
+  void StartFetch(bool allows_late_bills = true) {
     records_.front().outcome = Outcome::kUnfinished;
     status_ =
         std::async(std::launch::async, FetchMissingUsage, std::ref(deployment_),
-                   std::ref(records_), Clock::now() + std::chrono::minutes(1));
+                   std::ref(records_), Clock::now() + std::chrono::minutes(1),
+                   allows_late_bills);
   }
 
   void ServeRecord(const char* error_code, int token_count, bool is_final) {
@@ -93,6 +94,16 @@ TEST_F(LateSettlementTest, WaitsForAnOwnerWhoseLeaseHasExpired) {
   ServeRecord("client_disconnected", 11, /*is_final=*/false);
 
   EXPECT_EQ(WaitForTokenCount(), 11);
+  EXPECT_EQ(records_.front().violation, "");
+}
+
+TEST_F(LateSettlementTest, LateBillWithoutAFaultIsAViolation) {
+  StartFetch(/*allows_late_bills=*/false);
+  ServeRecord("gateway_lost", 7, /*is_final=*/false);
+  ServeRecord("client_disconnected", 10, /*is_final=*/false);
+
+  EXPECT_EQ(WaitForTokenCount(), 10);
+  EXPECT_THAT(records_.front().violation, HasSubstr("7 of the 10 tokens"));
 }
 
 TEST_F(LateSettlementTest, WaitsForASupersededOwner) {

@@ -210,7 +210,8 @@ class Run {
 
   absl::Status CheckBills() {
     const TimePoint deadline = Clock::now() + options_.check_timeout;
-    RETURN_IF_ERROR(FetchMissingUsage(deployment_, output_.records, deadline));
+    RETURN_IF_ERROR(FetchMissingUsage(deployment_, output_.records, deadline,
+                                      options_.allows_late_bills));
     for (RequestRecord& record : output_.records) {
       CheckUsage(GetBillingRates(model_->config()), record);
     }

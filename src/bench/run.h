@@ -41,6 +41,7 @@ struct RunOptions {
   int deferred_stream_count = 0;
   // For reading the bills. A dead gateway's requests settle within 30 s.
   Duration check_timeout = std::chrono::seconds(45);
+  bool allows_late_bills = false;  // See FetchMissingUsage().
   // Makes a failure to read them part of the result, instead of an error.
   bool should_report_check_errors = false;
   // Requests that still run at this time after the window are disconnected.

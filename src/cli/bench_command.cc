@@ -224,6 +224,9 @@ void AddReportFlags(CLI::App& app, BenchFlags& flags) {
       ->transform(RequireRange<double>(0, 1));
   AddSecondsFlag(app, "--check-timeout", options.run.check_timeout,
                  "Limit on the time for reading the bills after the load");
+  app.add_flag("--allow-late-bills", options.run.allows_late_bills,
+               "Accept a bill that rises after its request has ended, as after "
+               "a fault of a gateway or the ledger");
   app.add_option("--write-trace", options.trace_output_file,
                  "Write the workload as a trace, and send nothing")
       ->excludes("--trace", "--search", "--concurrency");
