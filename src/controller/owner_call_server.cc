@@ -17,6 +17,13 @@ absl::Status OwnerCallServer::HandleCall(Connection& connection,
                                          const Frame& frame) {
   wire::OwnerCall call;
   RETURN_IF_ERROR(ParseMessage(frame, call));
+  auto send_reply = MakeReplySender<wire::OwnerReply>(
+      connection, MessageType::kOwnerReply, call.call_id());
+  // Only gateways notice that a ledger has lost their commits.
+  if (GetCallKind(call) != OwnerCallKind::kPollTenants) {
+    send_reply(absl::UnavailableError("a controller executes no write"));
+    return absl::OkStatus();
+  }
   if (!worker_) {
     auto options = GetWorkerOptions(ledger_url_, "relay", kOwnerCallTimeout);
     options.idle_timeout = kOwnerCallIdleTimeout;
@@ -26,8 +33,7 @@ absl::Status OwnerCallServer::HandleCall(Connection& connection,
       [this, call](auto& ledger) {
         return ExecuteOwnerCall(ledger, lock_filter_, call);
       },
-      MakeReplySender<wire::OwnerReply>(connection, MessageType::kOwnerReply,
-                                        call.call_id()));
+      std::move(send_reply));
   return absl::OkStatus();
 }
 

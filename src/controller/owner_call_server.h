@@ -11,8 +11,8 @@
 
 namespace moeserve {
 
-// Executes the ledger calls that orchestrators forward for gateways that are
-// cut off. It has a connection to PostgreSQL only while such calls arrive.
+// Executes the polls of tenants that orchestrators forward for gateways that
+// are cut off. It has a connection to PostgreSQL only while such calls arrive.
 class OwnerCallServer {
  public:
   OwnerCallServer(boost::asio::io_context& event_loop, std::string ledger_url)

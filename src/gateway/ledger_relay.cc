@@ -29,16 +29,30 @@ LedgerRelay::LedgerRelay(PeerMesh& mesh,
 
 void LedgerRelay::Send(const wire::OwnerCall& call, Callback callback) {
   // In an outage, the retries of the other calls would load orchestrators with
-  // every uncommitted token. SpoolReplicator protects those.
-  if (GetCallKind(call) != OwnerCallKind::kPollTenants)
+  // every uncommitted token. So they take that route only after a poll has.
+  if (GetCallKind(call) != OwnerCallKind::kPollTenants) {
+    if (mesh_.peer_count() > 0 &&
+        Clock::now() < forwarded_poll_time_ + kForwardedCallTimeout) {
+      return orchestrator_client_.Send(list_orchestrators_(), call,
+                                       std::move(callback));
+    }
     return peer_client_.Send(mesh_.ListConnections(), call,
                              std::move(callback));
+  }
   peer_client_.Send(
       mesh_.ListConnections(), call,
       [this, call,
        callback = std::move(callback)](absl::StatusOr<wire::OwnerReply> reply) {
-        if (reply.ok()) return callback(std::move(reply));
-        orchestrator_client_.Send(list_orchestrators_(), call, callback);
+        if (reply.ok()) {
+          forwarded_poll_time_ = TimePoint();
+          return callback(std::move(reply));
+        }
+        orchestrator_client_.Send(
+            list_orchestrators_(), call,
+            [this, callback](absl::StatusOr<wire::OwnerReply> reply) {
+              forwarded_poll_time_ = reply.ok() ? Clock::now() : TimePoint();
+              callback(std::move(reply));
+            });
       });
 }
 

@@ -10,9 +10,9 @@
 namespace moeserve {
 
 // Carries OwnerCalls between gateways, so that one that is cut off from
-// PostgreSQL still settles its streams and learns of cancels. A poll of the
-// tenants that no peer executes also goes through an orchestrator. Destroy it
-// only when the event loop has stopped.
+// PostgreSQL still settles its streams and learns of cancels. If no peer
+// answers, they go through an orchestrator. Destroy it only when the event loop
+// has stopped.
 class LedgerRelay {
  public:
   using Callback = RelayCallback<wire::OwnerReply>;
@@ -42,6 +42,8 @@ class LedgerRelay {
   const Server serve_call_;
   Client peer_client_;
   Client orchestrator_client_;
+  // Of the last poll of the tenants, if only an orchestrator has answered it.
+  TimePoint forwarded_poll_time_;
 };
 
 }  // namespace moeserve

@@ -78,8 +78,9 @@ def test_revocation_reaches_a_gateway_without_a_ledger_and_peers(
     assert len(stream.positions) < LONG_BODY["max_tokens"]
 
 
-def test_revocation_comes_from_another_gateway_through_an_orchestrator(two_gateway_cluster,
-                                                                       gateways):
+@pytest.fixture
+def separated_gateway(two_gateway_cluster, gateways):
+    """The client and the proxy of a gateway that reaches neither its peer nor a controller."""
     cluster = two_gateway_cluster
     client, peer, proxy = gateways
     with socket.socket() as closed_port:
@@ -89,9 +90,25 @@ def test_revocation_comes_from_another_gateway_through_an_orchestrator(two_gatew
         gateway["command"].append(f"--peer-listen=127.0.0.2:{closed_port.getsockname()[1]}")
         with restart_gateway(cluster, gateway, peer.base_url):
             kill_processes(cluster.get_pids("controller"))
-            proxy.is_forwarding.clear()
+            yield client, proxy
 
-            run_moeserve("tenant", "rotate-key", "tenant-0", "--cluster", cluster.description_file)
 
-            wait_until(lambda: client.request("GET", "/v1/models").status == 401,
-                       "the revocation", timeout=5)
+def test_stream_is_settled_by_another_gateway_through_an_orchestrator(separated_gateway):
+    client, proxy = separated_gateway
+    stream = client.open_stream(LONG_BODY).read_tokens(5)
+
+    proxy.is_forwarding.clear()
+
+    assert stream.read_to_end().is_done
+
+
+def test_revocation_comes_from_another_gateway_through_an_orchestrator(two_gateway_cluster,
+                                                                       separated_gateway):
+    client, proxy = separated_gateway
+    proxy.is_forwarding.clear()
+
+    run_moeserve("tenant", "rotate-key", "tenant-0", "--cluster",
+                 two_gateway_cluster.description_file)
+
+    wait_until(lambda: client.request("GET", "/v1/models").status == 401,
+               "the revocation", timeout=5)

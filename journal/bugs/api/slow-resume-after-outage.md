@@ -22,7 +22,9 @@ the memory: about 32 bytes for each token, and 8 for each of its top logprobs.
 
 **In the `long` fault run,** 41 resumes waited 5.1 to 11.4 s for their status. Their streams had run on a gateway that reached neither the ledger nor a peer. In the four histories that we read, no `[DONE]` came,
 and the clients resumed elsewhere after the last token. Each wait was 20 to 48 ms times the position of the resume. By the code, keeping the tokens of closed sessions would not be enough: a finished session
-stays attached to its cut-off gateway until its request ends, and other gateways learn only of detached ones. No fix was built.
+stays attached to its cut-off gateway until its request ends, and other gateways learn only of detached ones. A later run had 116 such waits. A gateway that streams still reaches an orchestrator, which
+already forwarded its polls of the tenants. Once such a poll has succeeded, its writes now take that route too, so its streams end with `[DONE]` and need no resume (`test_stream_is_settled_by_another_gateway_through_an_orchestrator`).
+Only another gateway executes them, because a controller does not notice a ledger that has lost commits.
 
 **Tests.** `test_resume_after_a_ledger_outage_decodes_no_token_again` and `KeepsTheTokensOfADetachedSessionLongerThanItsMemory`.
 `test_resume_is_on_time_after_its_gateway_and_session_ended_in_an_outage` is an expected failure.
