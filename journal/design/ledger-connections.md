@@ -17,6 +17,9 @@ Lookups had the same flaw between tenants: [one queue, bounded by count](../bugs
 It costs an eighth connection, so 800 allow 95 gateways instead of 109. The generator's default stays 800, because it cannot change the setting of an existing ledger, and its check would then
 pass for one that is too small. `moeserve up` has 800 instead of 400.
 
+The first version had a defect. A next turn stops waiting for the previous one's tokens once their owner has renewed its lease, which on one connection showed that its writes were committed.
+Now it could have paid for its history again. So a renewal carries the delay of its gateway's writes, and the lookup adds that to the lease's age (`RenewalAgeOfAPrefixIncludesTheDelayOfItsWrites`).
+
 A stall of either connection still relays the calls of both. A cut-off gateway would otherwise notice the fault twice, and a cancel would reach it 300 ms later.
 
 ## Locks

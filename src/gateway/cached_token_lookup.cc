@@ -13,8 +13,8 @@ constexpr Duration kMinPrefixQueryInterval = std::chrono::milliseconds(20);
 // Bounds the rows that a waiting lookup reads per second, in batches that all
 // tenants share.
 constexpr Duration kQueryIntervalPerMatch = std::chrono::milliseconds(10);
-// An owner renews its lease every second, on the connection of its writes. So a
-// punctual renewal follows all writes that were due before it.
+// An owner renews its lease every second, and the age includes the delay of its
+// writes. So a punctual renewal follows all writes that were due before it.
 constexpr Duration kMaxPunctualRenewalAge = std::chrono::milliseconds(1500);
 // From a delivery until its write is due.
 constexpr Duration kMaxFirstWriteDelay = std::chrono::milliseconds(300);

@@ -219,7 +219,9 @@ absl::Status Gateway::StartListening() {
       *peers_, [this] { return orchestrators_.ListConnections(); },
       std::bind_front(&Ledger::ServeRelayedCall, ledger_.get()));
   peer_address_ = runtime_.GetAdvertisedAddress(peers_->GetPort());
-  gossip_.emplace(*peers_, quotas_, peer_address_);
+  ledger_->SetPeerAddress(peer_address_);
+  gossip_.emplace(*peers_, quotas_, peer_address_, kQuotaSyncTimeout,
+                  std::bind_front(&Ledger::ListPeerLeases, ledger_.get()));
   capacity_gossip_.emplace(*peers_, peer_address_);
   address_ = runtime_.GetAdvertisedAddress(GetPort());
   agent_.emplace(

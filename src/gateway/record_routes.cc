@@ -21,14 +21,6 @@ HttpResponse MakeRecordResponse(const RequestRecord& record) {
   return {.body = json::serialize(DescribeRecord(record))};
 }
 
-HttpResponse MakeCancelResponse(const RequestRecord& record) {
-  if (record.status != RequestStatus::kRunning)
-    return MakeRecordResponse(record);
-  return MakeErrorResponse(MakeUnavailableError(
-      "cancel_pending", "the cancel is recorded, but request " + record.id +
-                            " is not settled yet"));
-}
-
 HttpResponse MakeUsageResponse(const PeriodUsage& usage) {
   return {.body = json::serialize(json::object{
               {"object", "usage"},
@@ -67,7 +59,7 @@ absl::Status HandleLookup(Ledger& ledger, const HttpCall& call) {
 
 absl::Status HandleCancel(Ledger& ledger, const HttpCall& call) {
   ledger.Cancel(call.tenant.id, call.path_arguments[0],
-                MakeLedgerCallback(call, MakeCancelResponse));
+                MakeLedgerCallback(call, MakeRecordResponse));
   return absl::OkStatus();
 }
 

@@ -17,7 +17,6 @@ import pytest
 from harness.client import Client
 from harness.expectations import count_expert_calls
 from harness.files import generate_certificate
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import NO_ADMISSION_LIMITS, wait_for_record, wait_for_status
 from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.replication import open_session
@@ -142,12 +141,10 @@ def test_cancel_of_an_undelivered_prompt_leaves_the_rest_of_the_body(undelivered
     assert {record["usage"]["completion_tokens"] for record in records} == {600}
 
 
-@mark_known_issue("a cancel waits for the bill, which depends on what the client still reads")
 def test_cancel_of_an_undelivered_prompt_returns_its_record(undelivered_cancel):
     response, _ = undelivered_cancel
-    with check_known_issue():
-        assert response.status != 503
-    assert response.status == 200
+    record = response.parse_json()
+    assert (record["status"], record["usage_is_final"]) == ("running", False)
 
 
 @pytest.mark.parametrize("cap_token_count, is_retryable", [(300, False), (900, True)])

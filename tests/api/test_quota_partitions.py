@@ -13,9 +13,9 @@ from faults import network
 from harness.client import Client
 from harness.deployment import CLIENT_ADDRESS
 from harness.expectations import count_expert_calls
-from harness.known_issues import check_known_issue, mark_known_issue
+from harness.ledger import get_ledger
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
-                          kill_processes)
+                          kill_processes, wait_for_health)
 from harness.namespaces import enter_private_network
 from harness.program import wait_until
 
@@ -73,7 +73,6 @@ def test_separated_gateways_admit_one_quota_of_streams(cluster, delay_seconds):
         connection.close()
 
 
-@mark_known_issue("a draining gateway without peer connections counts as exited")
 def test_separated_gateway_that_drains_keeps_its_share(cluster):
     clients = create_clients(cluster, max_streams=12, expert_calls_per_second=None)
     remaining_count = count_remaining_streams(clients[0])
@@ -91,9 +90,7 @@ def test_separated_gateway_that_drains_keeps_its_share(cluster):
         for stream in streams:
             stack.callback(stream.close)
         while time.monotonic() < deadline:
-            count = count_remaining_streams(clients[0])
-            with check_known_issue():
-                assert count <= remaining_count - len(streams)
+            assert count_remaining_streams(clients[0]) <= remaining_count - len(streams)
 
 
 def test_separated_gateways_admit_one_bucket_of_expert_calls(cluster):
@@ -123,6 +120,34 @@ def test_whole_quota_returns_after_a_fault(cluster, fault):
 
     wait_until(lambda: count_remaining_streams(client) == remaining_count, "the whole quota",
                timeout=10)
+
+
+def test_share_of_a_crashed_gateway_returns_without_a_controller(cluster):
+    client = create_clients(cluster, max_streams=12, expert_calls_per_second=None)[0]
+    remaining_count = count_remaining_streams(client)
+    wait_until(lambda: get_ledger(cluster).run_sql("SELECT count(peer_address) FROM leases")
+               == [str(GATEWAY_COUNT)], "the first renewals")
+
+    kill_processes(cluster.get_pids("controller"))
+    kill_processes(cluster.get_pids("gateway")[1:])
+    time.sleep(LIVENESS_SECONDS)
+
+    wait_until(lambda: count_remaining_streams(client) == remaining_count, "the whole quota",
+               timeout=10)
+
+
+def test_restarted_gateway_has_the_debt_of_its_peers(start_cluster):
+    cluster = start_cluster(gateways=2)
+    clients = create_clients(cluster, max_streams=None, expert_calls_per_second=1)
+    assert clients[0].complete(SHORT_BODY).status == 200
+    [_, pid] = cluster.get_pids("gateway")
+
+    kill_processes([pid])
+    wait_until(lambda: cluster.get_pids("gateway")[1] != pid, "the restart")
+    wait_for_health(clients[1])
+    time.sleep(LIVENESS_SECONDS)
+
+    assert clients[1].complete(SHORT_BODY).status == 429
 
 
 def test_drained_gateway_leaves_no_share_unused(cluster):

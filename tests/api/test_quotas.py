@@ -11,6 +11,7 @@ import pytest
 
 from harness.expectations import count_expert_calls
 from harness.client import Client, Response
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import (LONG_BODY, SHORT_BODY, freeze_processes, kill_processes,
                           open_unread_body, wait_for_record, wait_for_status)
 from harness.program import wait_until
@@ -132,6 +133,24 @@ def test_resume_and_its_earlier_connection_stay_within_max_streams(cluster):
         assert not select.select([resume.sock], [], [], 0)[0]
     assert resume.getresponse().status == 200
     resume.close()
+
+
+@mark_known_issue("a resume and its earlier connection both have a slot until the takeover")
+def test_resume_takes_no_second_slot_before_its_takeover(start_cluster):
+    cluster = start_cluster()
+    client = cluster.create_tenant(max_streams=1)
+
+    with freeze_processes(cluster.get_pids("expert-host")):
+        stream = client.open_stream(LONG_BODY)
+        with cluster.freeze_postgres():
+            resume = client.send_request("GET", f"/v1/requests/{stream.request_id}/stream")
+            assert not select.select([resume.sock], [], [], 1)[0]
+            metrics = cluster.fetch_metrics(cluster.get_processes("gateway")[0])
+    resume.close()
+    stream.close()
+
+    with check_known_issue():
+        assert "\nmoeserve_gateway_streams 1\n" in metrics
 
 
 def test_lost_connection_with_a_key_frees_its_slot_when_its_request_completes(start_cluster):

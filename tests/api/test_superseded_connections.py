@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes, open_unread_body,
                           wait_for_record)
 from harness.program import wait_until
@@ -37,6 +38,20 @@ def test_keyed_body_leaves_a_stalled_resume(cluster):
 
     with contextlib.closing(post):
         assert json.load(post.getresponse())["choices"][0]["text"] == resume.text
+
+
+@mark_known_issue("a connection that has lost its request never takes it back")
+def test_keyed_stream_continues_after_its_repeat_closes(cluster):
+    client = cluster.make_client()
+    with freeze_processes(cluster.get_pids("expert-host")):
+        stream = client.open_stream(LONG_BODY, KEY_HEADER)
+        client.open_stream(LONG_BODY, KEY_HEADER).close()
+        wait_for_record(client, stream.request_id, "failed")
+
+    stream.read_to_end()
+
+    with check_known_issue():
+        assert stream.is_done
 
 
 def test_superseded_body_that_is_read_to_its_end_completes_its_request(cluster):

@@ -155,11 +155,11 @@ def test_generator_and_program_refuse_the_same_values(tmp_path, role, name, valu
 
 
 def test_ports_and_ledger_connections_can_be_changed(tmp_path):
-    files = generate_files("ports.orchestrator-metrics = 9555\nledger.max-connections = 1000\n"
+    files = generate_files("ports.orchestrator-metrics = 9555\nledger.max-connections = 1100\n"
                            + EXAMPLE.replace("count = 2", "count = 64"), tmp_path)
 
     assert '"10.0.0.31:9555"' in files["worker-1", "etc/moeserve/orchestrator.toml"]
-    assert '"max_connections": "1000"' in files["control-1", "etc/moeserve/ledger-member.json"]
+    assert '"max_connections": "1100"' in files["control-1", "etc/moeserve/ledger-member.json"]
     for name in ("prometheus", "health"):
         assert "10.0.0.31:9555" in (tmp_path / f"output/{name}-targets.json").read_text()
 

@@ -7,7 +7,6 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import count_expert_calls
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes, kill_processes,
                           wait_for_health)
 from harness.program import wait_until
@@ -44,25 +43,14 @@ def orphaned_request(start_cluster):
     stream.close()
 
 
-def test_cancel_waits_for_the_lease_of_a_gateway_that_died_in_an_outage(orphaned_request):
-    client, request_id = orphaned_request
-
-    def try_cancel():
-        response = client.request("POST", f"/v1/requests/{request_id}/cancel")
-        return response.status != 503 and response
-
-    assert wait_until(try_cancel, "the cancel").parse_json()["status"] == "cancelled"
-
-
-@mark_known_issue("until its lease expires, the owner may be reconnecting with a higher bill")
 def test_cancel_answers_within_5_seconds_after_an_outage(orphaned_request):
     client, request_id = orphaned_request
     start_time = time.monotonic()
 
-    client.request("POST", f"/v1/requests/{request_id}/cancel")
+    record = client.request("POST", f"/v1/requests/{request_id}/cancel").parse_json()
 
-    with check_known_issue():
-        assert time.monotonic() - start_time < 5.5
+    assert time.monotonic() - start_time < 5.5
+    assert record["status"] == "cancelled"
 
 
 @pytest.mark.parametrize("gateway_count", [1, 2])

@@ -11,4 +11,8 @@ a tenant's rate, and concurrent accepts would still miss each other, so it was n
 **Fix, for stored prompts.** That query runs only within 1 GiB of the limit, once for each tenant of a batch, and reads at most 5,000 rows. The requests of a batch count
 one by one, and an array as a whole. Batches that other gateways commit at the same moment still miss each other.
 
-**Tests.** `test_burst_between_two_maintenance_runs_keeps_the_limit` and `PayloadLimitCountsEachRequestOfABurstAndWholeArrays`. The races for stream slots have none.
+**Tests.** `test_burst_between_two_maintenance_runs_keeps_the_limit` and `PayloadLimitCountsEachRequestOfABurstAndWholeArrays`.
+
+**Still open: rapid resumes.** A resume has its own slot from its admission until the earlier owner gets its notice. Passing the slot on needs the takeover's result, which follows the admission. Limiting each request to one
+such overlap a second lowers only the average, and refuses honest resumes. Delaying the replay until the earlier slot is free bounds the generating streams, but not the connections, and adds up to 2 s to a resume from a frozen gateway.
+Neither was built. `test_resume_takes_no_second_slot_before_its_takeover` is an expected failure. [A starting gateway](starting-gateway-has-full-bucket.md) is fixed.

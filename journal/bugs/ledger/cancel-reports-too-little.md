@@ -13,6 +13,6 @@
 
 The bound is `max_tokens`, which the client knows, so no field was added. A tight one needs a commit before every few tokens, which stops streams in an outage.
 
-**Not built.** A connection for lease renewals alone, against the expiry of a live gateway's lease. A next turn's `cached_tokens` relies on renewals following the owner's writes.
+**Fixed in part.** [Renewals have their own connection](../../design/ledger-connections.md), so slow writes no longer expire the lease of a live gateway.
 
 **Test.** `test_cancel_reports_all_tokens_that_a_frozen_owner_has_delivered`, an expected failure.

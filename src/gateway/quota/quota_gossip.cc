@@ -62,11 +62,13 @@ QuotaTracker::PeerId GetPeerId(const Connection& connection) {
 }  // namespace
 
 QuotaGossip::QuotaGossip(PeerMesh& mesh, QuotaTracker& tracker,
-                         std::string own_peer_address, Duration sync_timeout)
+                         std::string own_peer_address, Duration sync_timeout,
+                         LivePeerCounter::LeaseReader read_leases)
     : mesh_(mesh),
       tracker_(tracker),
       own_peer_address_(std::move(own_peer_address)),
       sync_timeout_(sync_timeout),
+      live_peers_(mesh, std::move(read_leases), [this] { UpdateGateways(); }),
       broadcast_timer_(mesh.event_loop()),
       sync_timer_(mesh.event_loop()),
       background_timer_(mesh.event_loop(), kBackgroundInterval, [this] {
@@ -91,7 +93,10 @@ QuotaGossip::~QuotaGossip() {
 }
 
 void QuotaGossip::HandleOpen(Connection& connection) {
-  AppendReports(tracker_.ListStreamCounts(), unsent_reports_[&connection] = {});
+  wire::QuotaReports& message = unsent_reports_[&connection] = {};
+  AppendReports(tracker_.ListStreamCounts(), message);
+  const auto balances = tracker_.ListBalances(Clock::now());
+  message.mutable_balances()->insert(balances.begin(), balances.end());
   SendReports(connection);
   UpdateGateways();
 }
@@ -108,7 +113,7 @@ void QuotaGossip::HandleClose(Connection& connection) {
 void QuotaGossip::UpdateGateways() {
   const size_t heard_peer_count =
       std::min(heard_peers_.size(), mesh_.ListConnections().size());
-  tracker_.SetGateways(mesh_.CountLivePeers() + 1, heard_peer_count + 1,
+  tracker_.SetGateways(live_peers_.CountPeers() + 1, heard_peer_count + 1,
                        {silent_peers_.begin(), silent_peers_.end()});
 }
 
@@ -119,6 +124,8 @@ absl::Status QuotaGossip::HandleFrame(Connection& connection,
   RETURN_IF_ERROR(ParseMessage(frame, message));
   const TimePoint now = Clock::now();
   const QuotaTracker::PeerId peer = GetPeerId(connection);
+  for (const auto& [tenant_id, balance] : message.balances())
+    tracker_.AdoptBalance(tenant_id, balance, now);
   for (const wire::QuotaReport& entry : message.reports()) {
     tracker_.ApplyReport(peer, ConvertReport(entry), now);
   }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/timer.h"
+#include "gateway/quota/live_peer_counter.h"
 #include "gateway/quota/quota.pb.h"
 #include "gateway/quota/quota_tracker.h"
 #include "protocol/cluster/peer_mesh.h"
@@ -25,7 +26,8 @@ class QuotaGossip {
   // `own_peer_address` is the address of `mesh` that its peers know.
   QuotaGossip(PeerMesh& mesh, QuotaTracker& tracker,
               std::string own_peer_address,
-              Duration sync_timeout = kQuotaSyncTimeout);
+              Duration sync_timeout = kQuotaSyncTimeout,
+              LivePeerCounter::LeaseReader read_leases = nullptr);
   ~QuotaGossip();
 
  private:
@@ -50,6 +52,7 @@ class QuotaGossip {
   QuotaTracker& tracker_;
   const std::string own_peer_address_;
   const Duration sync_timeout_;
+  LivePeerCounter live_peers_;
   // By outgoing connection.
   std::map<const Connection*, wire::QuotaReports> unsent_reports_;
   Timer broadcast_timer_;

@@ -292,6 +292,37 @@ std::vector<QuotaReport> QuotaTracker::ListStreamCounts() const {
   return reports;
 }
 
+std::map<int64_t, double> QuotaTracker::ListBalances(TimePoint now) {
+  absl::flat_hash_map<int64_t, int64_t> remote_unused_counts;
+  for (const auto& [peer, uses] : peer_uses_) {
+    for (const auto& [tenant_id, use] : uses) {
+      remote_unused_counts[tenant_id] +=
+          use.unused_call_count - use.uncharged_call_count;
+    }
+  }
+  std::map<int64_t, double> balances;
+  for (auto& [tenant_id, account] : accounts_) {
+    const auto rate = account.limits.expert_calls_per_second;
+    if (!rate) continue;
+    Charge(account, 0, now);
+    // The next report charges the unreported calls.
+    const double balance = account.balance + account.unreported_call_count +
+                           account.reported_unused_call_count +
+                           remote_unused_counts[tenant_id];
+    if (balance < GetCapacity(*rate)) balances[tenant_id] = balance;
+  }
+  return balances;
+}
+
+void QuotaTracker::AdoptBalance(int64_t tenant_id, double balance,
+                                TimePoint now) {
+  Account& account = accounts_[tenant_id];
+  Charge(account, 0, now);
+  account.balance = std::min(account.balance, balance);
+  account.heard_balance =
+      std::min(account.heard_balance, balance * GetHeardFraction());
+}
+
 void QuotaTracker::ApplyReport(PeerId peer, const QuotaReport& report,
                                TimePoint now) {
   Account& account = accounts_[report.tenant_id];

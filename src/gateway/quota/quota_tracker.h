@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -133,6 +134,13 @@ class QuotaTracker {
   std::vector<QuotaReport> TakeReports();
   // Returns all non-zero stream counts, for a peer that has just connected.
   std::vector<QuotaReport> ListStreamCounts() const;
+
+  // Returns the balances below a full bucket, by tenant, for such a peer. They
+  // exclude the unused calls, which that peer charges as they are used.
+  std::map<int64_t, double> ListBalances(TimePoint now);
+  // Lowers the balance to a peer's, which has the use from before the
+  // connection.
+  void AdoptBalance(int64_t tenant_id, double balance, TimePoint now);
 
   void ApplyReport(PeerId peer, const QuotaReport& report, TimePoint now);
   // Releases the streams and reservations of `peer`.

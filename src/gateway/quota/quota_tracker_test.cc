@@ -25,6 +25,24 @@ TEST(QuotaTrackerTest, CountsLocalAndRemoteStreams) {
   EXPECT_EQ(tracker.GetState(kTenant, 1, kStart).remaining_streams, 3);
 }
 
+TEST(QuotaTrackerTest, StartingGatewayChargesEachCallOfAPeerOnce) {
+  QuotaTracker peer(seconds(2));
+  QuotaTracker starting(seconds(2));
+  for (QuotaTracker* tracker : {&peer, &starting})
+    tracker->SetLimits(kTenant, {.expert_calls_per_second = 500}, kStart);
+  peer.AddUsage(kTenant, 1, 700, kStart);
+  peer.AddUnusedCalls(kTenant, std::nullopt, 200);
+  peer.TakeReports();
+  peer.AddUsage(kTenant, 1, 100, kStart);
+
+  starting.AdoptBalance(kTenant, peer.ListBalances(kStart).at(kTenant), kStart);
+  starting.ApplyReport(1, peer.ListStreamCounts().at(0), kStart);
+  peer.AddUnusedCalls(kTenant, std::nullopt, -200);
+  starting.ApplyReport(1, peer.TakeReports().at(0), kStart);
+
+  EXPECT_EQ(starting.GetState(kTenant, 1, kStart).remaining_expert_calls, 200);
+}
+
 TEST(QuotaTrackerTest, AllowsOverdraftAndReportsRefillDelay) {
   QuotaTracker tracker(seconds(2));
   tracker.SetLimits(kTenant, {.expert_calls_per_second = 100}, kStart);

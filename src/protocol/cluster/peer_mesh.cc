@@ -60,6 +60,15 @@ std::map<std::string, Connection*> PeerMesh::ListConnections() const {
   return connections;
 }
 
+std::map<std::string, PeerMesh::PeerState> PeerMesh::ListPeers() const {
+  std::map<std::string, PeerState> states;
+  for (const auto& [address, peer] : peers_) {
+    states[address] = {peer.client->GetConnection() != nullptr,
+                       peer.is_member && peer.is_active};
+  }
+  return states;
+}
+
 int PeerMesh::CountLivePeers() const {
   return std::ranges::count_if(peers_, [](const auto& item) {
     const Peer& peer = item.second;

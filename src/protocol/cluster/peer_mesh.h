@@ -38,6 +38,12 @@ class PeerMesh {
   // controller lists as active.
   int CountLivePeers() const;
 
+  struct PeerState {
+    bool is_connected = false;
+    bool is_active = false;  // According to the controller.
+  };
+  std::map<std::string, PeerState> ListPeers() const;  // By peer address.
+
   size_t peer_count() const { return peers_.size(); }
   uint16_t GetPort() const { return server_->GetPort(); }
   boost::asio::io_context& event_loop() const { return event_loop_; }

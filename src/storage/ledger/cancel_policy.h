@@ -25,9 +25,16 @@ class CancelPolicy {
     return last_reply_time_ - responsive_start_time_ >= kOwnerTimeout;
   }
 
+  // Returns true once the cancel must answer with a provisional record. Only a
+  // live owner that waits for its client takes this long.
+  bool IsOverdue() const {
+    return last_reply_time_ - responsive_start_time_ >= kAnswerTimeout;
+  }
+
  private:
   static constexpr Duration kMaxReplyInterval = std::chrono::seconds(1);
   static constexpr Duration kOwnerTimeout = std::chrono::seconds(3);
+  static constexpr Duration kAnswerTimeout = std::chrono::milliseconds(4800);
 
   TimePoint last_reply_time_;
   TimePoint responsive_start_time_;

@@ -31,5 +31,16 @@ TEST(CancelPolicyTest, RestartsTimeoutAfterLateReply) {
       std::chrono::seconds(3));
 }
 
+TEST(CancelPolicyTest, IsOverdueBeforeFiveSecondsOfPromptReplies) {
+  TimePoint now;
+  CancelPolicy policy(now);
+  for (; !policy.IsOverdue(); policy.RecordReply(now))
+    now += std::chrono::milliseconds(100);
+
+  EXPECT_EQ(now - TimePoint(), std::chrono::milliseconds(4800));
+  policy.RecordReply(now + std::chrono::seconds(2));
+  EXPECT_FALSE(policy.IsOverdue());
+}
+
 }  // namespace
 }  // namespace moeserve

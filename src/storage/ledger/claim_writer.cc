@@ -15,6 +15,22 @@ constexpr int kUnhealthyFailureCount = 3;
 // no requests to an unhealthy gateway.
 constexpr Duration kUnhealthyDuration = std::chrono::seconds(45);
 
+constexpr size_t kMaxAcceptBytes = 8 << 20;
+
+// Accepts the items up to the first group beyond kMaxAcceptBytes.
+BatchResult AcceptFirstRequests(LeaseId lease_id,
+                                postgres::Connection& connection,
+                                std::span<const AcceptItem> items) {
+  size_t item_count = 0;
+  for (size_t byte_count = 0;
+       item_count < items.size() &&
+       (byte_count < kMaxAcceptBytes || items[item_count].continues_group);
+       ++item_count) {
+    byte_count += items[item_count].payload.size();
+  }
+  return AcceptRequests(lease_id, connection, items.first(item_count));
+}
+
 int64_t GenerateClaimId() {
   return static_cast<int64_t>(GenerateRandomUint64());
 }
@@ -36,7 +52,7 @@ ClaimWriter::ClaimWriter(boost::asio::io_context& event_loop,
           {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5})),
       worker_(event_loop, connector.GetWorkerOptions(
                               GetClaimWorkerName(lease_id), options.timeout)),
-      accepts_(worker_, std::bind_front(AcceptRequests, lease_id)),
+      accepts_(worker_, std::bind_front(AcceptFirstRequests, lease_id)),
       takeovers_(worker_, std::bind_front(TakeOverRequests, lease_id)),
       undoer_(worker_, lease_id, spool, std::move(relay)) {}
 
@@ -86,8 +102,9 @@ void ClaimWriter::AddClaim(auto& batcher, Item item,
   owner_.BeginClaim(reference.id);
   if (std::is_same_v<Item, AcceptItem>) open_accepts_[reference.id] = reference;
   batcher.Add(
-      std::move(item), [this, reference, start_time = Clock::now(),
-                        callback = std::move(callback)](ItemResult result) {
+      std::move(item),
+      [this, reference, start_time = Clock::now(),
+       callback = std::move(callback)](ItemResult result) {
         duration_histogram_.Observe(ToSeconds(Clock::now() - start_time));
         if (std::is_same_v<Item, AcceptItem>) {
           open_accepts_.erase(reference.id);
@@ -102,7 +119,8 @@ void ClaimWriter::AddClaim(auto& batcher, Item item,
         absl::StatusOr<Claim> claim = UnwrapClaim(std::move(result));
         owner_.EndClaim(reference.id, claim.ok() ? &*claim : nullptr);
         callback(std::move(claim));
-      });
+      },
+      reference.tenant_id);
 }
 
 void ClaimWriter::RecordAcceptResult(const absl::Status& status) {

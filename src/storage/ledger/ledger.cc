@@ -26,6 +26,8 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 // start one batch of accepts in this interval, until the next bound.
 constexpr Duration kLedgerCommitInterval = std::chrono::milliseconds(2);
 constexpr Duration kMaxCommitInterval = std::chrono::milliseconds(80);
+// One lookup can compare 256 outputs, and other tenants' accepts wait for it.
+constexpr Duration kPrefixStatementDuration = std::chrono::milliseconds(20);
 
 // Makes the calls of `relay`, which may be empty, name the pinned ledger.
 Ledger::Relay AddLedgerIds(Ledger::Relay relay,
@@ -36,6 +38,20 @@ Ledger::Relay AddLedgerIds(Ledger::Relay relay,
     for (const int64_t id : connector.GetPinnedIds()) call.add_ledger_ids(id);
     relay(call, std::move(callback));
   };
+}
+
+absl::StatusOr<Ledger::PeerLeases> ReadPeerLeases(
+    postgres::Connection& connection) {
+  ASSIGN_OR_RETURN(
+      const postgres::Result result,
+      connection.ExecuteLocalRead("SELECT * FROM list_peer_leases()", {}));
+  Ledger::PeerLeases leases;
+  for (int index = 0; index < result.GetRowCount(); ++index) {
+    postgres::RowReader row = result.GetRow(index);
+    const std::string address = row.ReadString();
+    leases[address] = row.ReadBool();
+  }
+  return leases;
 }
 
 class PostgresLedger : public Ledger {
@@ -52,7 +68,7 @@ class PostgresLedger : public Ledger {
                                   "1 if the ledger accepts writes")),
         queue_gauge_(AddGauge(metrics, "ledger_queued_writes",
                               "Checkpoints and settlements not yet sent")),
-        owner_channel_(event_loop, *connector_, options.timeout,
+        owner_channel_(event_loop, *connector_, lease_id, options.timeout,
                        listener.relay),
         tenant_watcher_(event_loop, *connector_, options.timeout, tenants,
                         std::move(listener.on_tenants_changed), owner_channel_),
@@ -66,7 +82,11 @@ class PostgresLedger : public Ledger {
                                        "reports", options.timeout)),
         canceller_(query_worker_, options.lease_duration + options.timeout),
         lookups_(query_worker_, FindRequests),
-        prefix_queries_(query_worker_, MatchPrompts),
+        prefix_queries_(query_worker_,
+                        [](auto& connection, auto queries) {
+                          return MatchPrompts(connection, queries,
+                                              kPrefixStatementDuration);
+                        }),
         maintainer_(event_loop, *connector_, options, lease_id, *spool_,
                     std::move(replayer), owner_,
                     [this](const Ownership& ownership) {
@@ -144,6 +164,14 @@ class PostgresLedger : public Ledger {
   void RestartResumeWindow(const RequestQuery& query,
                            Duration retry_delay) override {
     resume_windows_.AddRequest(query, retry_delay);
+  }
+
+  void SetPeerAddress(std::string address) override {
+    owner_.set_peer_address(std::move(address));
+  }
+
+  void ListPeerLeases(Callback<PeerLeases> callback) override {
+    query_worker_.Submit<PeerLeases>(ReadPeerLeases, std::move(callback));
   }
 
   void ServeRelayedCall(wire::OwnerCall call,

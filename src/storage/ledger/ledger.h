@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -108,6 +109,12 @@ class Ledger : public RequestLog,
   // effect within 0.6 s, or up to 5 s in a burst; a flood's excess is dropped.
   virtual void RestartResumeWindow(const RequestQuery& query,
                                    Duration retry_delay) = 0;
+
+  // By peer address: whether a gateway there holds a lease, and so can admit
+  // requests. It lacks gateways of 0.8.0, and leases that ended an hour ago.
+  using PeerLeases = std::map<std::string, bool>;
+  virtual void SetPeerAddress(std::string address) = 0;  // Call it once.
+  virtual void ListPeerLeases(Callback<PeerLeases> callback) = 0;
 
   // Executes a call of another gateway's Listener::relay.
   virtual void ServeRelayedCall(wire::OwnerCall call,

@@ -1,6 +1,8 @@
 #include "storage/ledger/ledger_fixture_testing.h"
+#include "storage/ledger/owner_call.h"
 #include "storage/ledger/request_store.h"
 #include "storage/ledger/schema.h"
+#include "storage/ledger/tenant_store.h"
 
 namespace moeserve {
 namespace {
@@ -62,6 +64,78 @@ TEST_F(LookupTest, LookupOvertakesTheLargeLookupsOfAnotherTenant) {
 
   ASSERT_TRUE(RunUntil([&] { return reply_count == kLookupCount; }));
   EXPECT_EQ(earlier_reply_count, 2);
+}
+
+TEST_F(LookupTest, StatementOfAcceptsEndsAtItsByteLimit) {
+  options_.timeout = std::chrono::minutes(2);
+  Gateway& gateway = AddGateway();
+  int reply_count = 0;
+
+  for (int index = 0; index < 7; ++index) {
+    NewRequest request = MakeRequest();
+    request.payload.assign(4 << 20, 'x');
+    gateway.ledger->Accept(request, [&](const auto& claim) {
+      EXPECT_OK(claim);
+      ++reply_count;
+    });
+  }
+
+  ASSERT_TRUE(RunUntil([&] { return reply_count == 7; }));
+  EXPECT_EQ(QueryInteger("SELECT count(DISTINCT xmin::text) FROM requests"), 4);
+}
+
+TEST_F(LookupTest, RelayedPollCarriesOnlyTheChangedTenants) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  ASSERT_OK(WriteTenant(connection, {.name = "b"}, GenerateApiKey()));
+  ASSERT_OK_AND_ASSIGN(const std::string version,
+                       ReadTenantVersion(connection));
+  ASSERT_OK_AND_ASSIGN(const TenantDirectory known, ReadTenants(connection));
+  const std::string api_key = GenerateApiKey();
+  ASSERT_OK(WriteTenant(connection, {.name = "c"}, api_key));
+  RowLockFilter filter;
+
+  ASSERT_OK_AND_ASSIGN(
+      const auto reply,
+      ExecuteOwnerCall(connection, filter, MakeTenantPoll(version)));
+
+  EXPECT_EQ(reply.tenants_size(), 2);  // With the last change of `version`.
+  const TenantDirectory tenants = DecodeTenants(reply, known);
+  EXPECT_EQ(tenants.tenants().size(), 3);
+  EXPECT_NE(tenants.FindByApiKey(api_key), nullptr);
+}
+
+TEST_F(LookupTest, StatementOfPrefixQueriesEndsAtItsTimeLimit) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  std::vector<PrefixQuery> queries;
+  for (const int token_count : {70, 70, 80, 70})
+    queries.push_back(
+        {.tenant_id = tenant_id_, .prompt = MakeTokens(token_count)});
+
+  EXPECT_EQ(MatchPrompts(connection, queries).value().size(), 4);
+  EXPECT_EQ(MatchPrompts(connection, queries, Duration()).value().size(), 2);
+}
+
+TEST_F(LookupTest, PeerLeaseEndsWithItsProcessOrItsRenewals) {
+  Gateway& reader = AddGateway();
+  Gateway& exited = AddGateway();
+  Gateway& frozen = AddGateway();
+  reader.ledger->SetPeerAddress("reader");
+  exited.ledger->SetPeerAddress("exited");
+  frozen.ledger->SetPeerAddress("frozen");
+  const auto wait_for_leases = [&](const Ledger::PeerLeases& expected) {
+    return RunUntil([&] {
+      return Call<Ledger::PeerLeases>(reader, &Ledger::ListPeerLeases)
+                 .value() == expected;
+    });
+  };
+  ASSERT_TRUE(
+      wait_for_leases({{"reader", true}, {"exited", true}, {"frozen", true}}));
+
+  exited.ledger.reset();
+  frozen.is_frozen = true;
+
+  EXPECT_TRUE(wait_for_leases(
+      {{"reader", true}, {"exited", false}, {"frozen", false}}));
 }
 
 TEST_F(LookupTest, FloodOfCancelsLeavesRoomForAnotherTenant) {

@@ -190,7 +190,7 @@ TEST_F(OutageTest, LeasesGetAGracePeriodAfterAnOutage) {
             1);
 }
 
-TEST_F(OutageTest, CancelWaitsForAnOwnerThatMayBeReconnecting) {
+TEST_F(OutageTest, CancelCountsTheSilenceOfAnOwnerFromTheEndOfAnOutage) {
   ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
   const AcceptItem accept{MakeRequest()};
   ASSERT_OK(AcceptRequests(/*lease_id=*/1, connection, {&accept, 1}));
@@ -207,15 +207,14 @@ TEST_F(OutageTest, CancelWaitsForAnOwnerThatMayBeReconnecting) {
     UPDATE availability SET start_time = now() - interval '20 min',
       last_renewal_time = now() + interval '1 day')"),
             kRunning);
-  // The owner has not reconnected since an outage.
+  // The owner may still be reconnecting.
   item.can_supersede = true;
-  EXPECT_EQ(
-      cancel_after(
-          "UPDATE availability SET start_time = now() - interval '5 min'"),
-      kRunning);
-  EXPECT_EQ(
-      cancel_after("UPDATE leases SET renewed_at = now() - interval '2 min'"),
-      kCancelled);
+  EXPECT_EQ(cancel_after(
+                "UPDATE availability SET start_time = now() + interval '1 h'"),
+            kRunning);
+  EXPECT_EQ(cancel_after(
+                "UPDATE availability SET start_time = now() - interval '4 s'"),
+            kCancelled);
 }
 
 TEST_F(OutageTest, StartsWhilePostgresIsDown) {

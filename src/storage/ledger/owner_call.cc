@@ -106,13 +106,15 @@ absl::StatusOr<wire::OwnerReply> PollNotices(Connection& connection,
   Parameters parameters;
   parameters.Add(call.lease_id())
       .AddArray(call.handled_notice_ids())
-      .Add(call.should_renew_lease());
+      .Add(call.should_renew_lease())
+      .Add(call.peer_address())
+      .Add(call.write_delay_seconds());
   ASSIGN_OR_RETURN(
       const Result result,
       connection.Execute(
           "SELECT id, request_id, epoch, is_superseded, NOT EXISTS "
           "(SELECT FROM streams WHERE streams.id = request_id) "
-          "FROM poll_notices($1, $2, $3)",
+          "FROM poll_notices($1, $2, $3, $4, $5)",
           parameters));
   wire::OwnerReply reply;
   for (int index = 0; index < result.GetRowCount(); ++index) {
@@ -133,7 +135,16 @@ absl::StatusOr<wire::OwnerReply> PollTenants(Connection& connection,
   // The version is read first, so a change between the reads causes a reload.
   ASSIGN_OR_RETURN(const std::string version, ReadTenantVersion(connection));
   if (version == call.known_tenant_version()) return reply;
-  ASSIGN_OR_RETURN(const TenantDirectory tenants, ReadTenants(connection));
+  std::optional<TenantDirectory> directory;
+  if (call.can_merge_tenants()) {
+    ASSIGN_OR_RETURN(
+        directory, ReadTenantChanges(connection, call.known_tenant_version()));
+  }
+  reply.set_has_only_changed_tenants(directory.has_value());
+  if (!directory) {
+    ASSIGN_OR_RETURN(directory, ReadTenants(connection));
+  }
+  const TenantDirectory& tenants = directory.value();
   reply.set_tenant_version(version);
   const auto& key_hashes = tenants.key_hashes();
   for (size_t index = 0; index < key_hashes.size(); ++index) {
@@ -272,6 +283,7 @@ wire::OwnerCall MakeNoticePoll(LeaseId lease_id,
 wire::OwnerCall MakeTenantPoll(const std::string& known_version) {
   wire::OwnerCall call;
   call.set_known_tenant_version(known_version);
+  call.set_can_merge_tenants(true);
   return call;
 }
 
@@ -302,8 +314,10 @@ absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(Connection& connection,
   return absl::InternalError("unknown OwnerCallKind");
 }
 
-TenantDirectory DecodeTenants(const wire::OwnerReply& reply) {
+TenantDirectory DecodeTenants(const wire::OwnerReply& reply,
+                              const TenantDirectory& known_tenants) {
   TenantDirectory tenants;
+  if (reply.has_only_changed_tenants()) tenants = known_tenants;
   for (const wire::RelayedTenant& message : reply.tenants()) {
     tenants.SetTenant(
         {.id = message.id(),

@@ -40,7 +40,8 @@ absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(
     const wire::OwnerCall& call);
 
 // Requires the reply to a tenant poll, with a `tenant_version`.
-TenantDirectory DecodeTenants(const wire::OwnerReply& reply);
+TenantDirectory DecodeTenants(const wire::OwnerReply& reply,
+                              const TenantDirectory& known_tenants);
 
 }  // namespace moeserve
 

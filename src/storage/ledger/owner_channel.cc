@@ -1,5 +1,7 @@
 #include "storage/ledger/owner_channel.h"
 
+#include <fmt/format.h>
+
 #include <utility>
 
 #include "storage/ledger/owner_call.h"
@@ -16,10 +18,14 @@ constexpr size_t kMaxRelayedCallCount = 5;
 }  // namespace
 
 OwnerChannel::OwnerChannel(boost::asio::io_context& event_loop,
-                           LedgerConnector& connector, Duration timeout,
-                           Ledger::Relay relay)
+                           LedgerConnector& connector, LeaseId lease_id,
+                           Duration timeout, Ledger::Relay relay)
     : relay_(std::move(relay)),
-      lease_lane_(event_loop, connector.GetWorkerOptions("lease", timeout)),
+      // list_peer_leases() reads this name.
+      lease_lane_(event_loop, connector.GetWorkerOptions(
+                                  fmt::format("lease-{:x}",
+                                              static_cast<uint64_t>(lease_id)),
+                                  timeout)),
       progress_lane_(event_loop,
                      connector.GetWorkerOptions("progress", timeout)) {}
 

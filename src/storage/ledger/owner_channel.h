@@ -8,6 +8,7 @@
 
 #include "storage/ledger/ledger.h"
 #include "storage/ledger/ledger_connector.h"
+#include "storage/ledger/request_store.h"
 #include "storage/ledger/row_lock_filter.h"
 #include "storage/postgres/worker.h"
 
@@ -23,7 +24,7 @@ class OwnerChannel {
 
   // `relay` may be empty.
   OwnerChannel(boost::asio::io_context& event_loop, LedgerConnector& connector,
-               Duration timeout, Ledger::Relay relay);
+               LeaseId lease_id, Duration timeout, Ledger::Relay relay);
 
   // Fails only after both paths have failed.
   void Call(std::shared_ptr<const wire::OwnerCall> call, Callback callback);

@@ -45,7 +45,8 @@ struct PrefixMatch {
   // Of its prompt, followed by its recorded output if it has one choice.
   int matched_token_count = 0;
   int recorded_token_count = 0;  // What it is billed for if it ends now.
-  // The age of its owner's lease, if the owner may still record deliveries.
+  // The age of its owner's lease plus the delay of that owner's writes, if
+  // the owner may still record deliveries.
   std::optional<Duration> renewal_age;
   // As in RequestRecord. Set if the query may continue one of several choices.
   std::vector<TokenId> tokens;

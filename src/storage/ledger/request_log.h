@@ -128,10 +128,10 @@ class RequestLog {
 
   // Cancels a running or failed request, whichever gateway owns it, and returns
   // its record once it has ended. A live owner gets kCancelRequested and
-  // settles; one that stays silent for 3 s is superseded, unless it may be
-  // reconnecting after an outage. Superseded owners get 3 s to settle too. If
-  // the owner has not settled within the lease duration plus the timeout, the
-  // record is kRunning with is_cancel_requested.
+  // settles; one that stays silent for 3 s is superseded. Superseded owners get
+  // 3 s to settle too. If the owner has not settled within 5 s of prompt
+  // replies, or the lease duration plus the timeout in all, the record is
+  // kRunning with is_cancel_requested.
   virtual void Cancel(TenantId tenant_id, const std::string& request_id,
                       LedgerCallback<RequestRecord> callback) = 0;
 };

@@ -242,8 +242,13 @@ void RequestOwner::WriteBatch() {
   if (is_writing_ || !HasDueWrite(now) || !pacer_.TryStartCommit()) return;
   const auto batch = std::make_shared<const wire::OwnerCall>(TakeBatch(now));
   is_writing_ = true;
-  channel_.Call(
-      batch, [this, batch](const auto& reply) { FinishBatch(*batch, reply); });
+  channel_.Call(batch, [this, batch, now](const auto& reply) {
+    if (reply.ok() && batch->progress_size() < kMaxBatchSize &&
+        reply->locked_indices().empty() && !HasLockedRequests(now)) {
+      written_time_ = now;
+    }
+    FinishBatch(*batch, reply);
+  });
 }
 
 void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
@@ -335,6 +340,8 @@ void RequestOwner::ReleaseUnknownRecords(size_t record_count) {
 }
 
 void RequestOwner::Poll(TimePoint now) {
+  if (!is_writing_ && !HasDueWrite(now) && !HasLockedRequests(now))
+    written_time_ = now;
   const bool should_renew = channel_.GetRenewalAge(now) >= renewal_interval_;
   // A batch reports whether there is a notice, which saves a transaction.
   const bool needs_notices =
@@ -344,6 +351,10 @@ void RequestOwner::Poll(TimePoint now) {
   is_polling_ = true;
   const auto call = std::make_shared<wire::OwnerCall>(
       MakeNoticePoll(lease_id_, handled_notice_ids_, should_renew));
+  if (should_renew) {
+    call->set_peer_address(peer_address_);
+    call->set_write_delay_seconds(ToSeconds(now - written_time_));
+  }
   channel_.Call(call, [this](const absl::StatusOr<wire::OwnerReply>& reply) {
     is_polling_ = false;
     if (!reply.ok()) return;

@@ -49,6 +49,9 @@ class RequestOwner {
   }
   void ReleaseUnknownRecords(size_t record_count);  // The oldest ones.
 
+  void set_peer_address(std::string address) {
+    peer_address_ = std::move(address);
+  }
   void set_commit_interval(Duration interval) { pacer_.set_interval(interval); }
 
   // Call every 100 ms.
@@ -124,6 +127,7 @@ class RequestOwner {
   const Duration settlement_timeout_;
   Spool& spool_;
   const NoticeCallback on_notice_;
+  std::string peer_address_;
   postgres::CommitPacer pacer_;
   absl::flat_hash_map<Key, OwnedRequest> requests_;
   absl::flat_hash_map<std::string, int> open_claim_counts_;
@@ -131,6 +135,8 @@ class RequestOwner {
   std::deque<Key> settlement_queue_;
   std::vector<Key> locked_settlements_;  // Queued again at the next tick.
   TimePoint last_lock_time_;
+  TimePoint written_time_ =
+      Clock::now();  // All writes due by then are committed.
   std::set<std::pair<TimePoint, Key>> checkpoint_queue_;  // By checkpoint_time.
   std::set<std::pair<TimePoint, Key>> settlement_deadlines_;
   std::vector<SpoolRecord> unknown_records_;

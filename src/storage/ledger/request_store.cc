@@ -452,7 +452,8 @@ BatchResult FindRequests(Connection& connection,
 }
 
 absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
-    Connection& connection, std::span<const PrefixQuery> queries) {
+    Connection& connection, std::span<const PrefixQuery> queries,
+    Duration time_limit) {
   // Each of a burst of equal prompts would read all the others, while other
   // tenants' queries wait in the same batch.
   std::map<std::reference_wrapper<const PrefixQuery>, size_t,
@@ -464,9 +465,14 @@ absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
   }
   using Query = const PrefixQuery&;
   constexpr const char* kStatement = R"(
-    SELECT result.* FROM unnest($1, $2, $3, $4) WITH ORDINALITY
-             AS items (tenant_id, hashes, prompt, known_count, number),
-           match_prompt(number, tenant_id, hashes, prompt, known_count) AS result)";
+    SELECT number, is_late, result.*
+    FROM (SELECT *, number > 1 AND clock_timestamp() - statement_timestamp()
+                      >= $5 * interval '1 s' AS is_late
+          FROM unnest($1, $2, $3, $4) WITH ORDINALITY
+            AS items (tenant_id, hashes, prompt, known_count, number)) AS items
+      LEFT JOIN LATERAL (
+        SELECT * FROM match_prompt(number, tenant_id, hashes, prompt, known_count)
+        WHERE NOT is_late OFFSET 0) AS result ON true)";
   Parameters parameters;
   parameters.AddArray(items, &PrefixQuery::tenant_id)
       .AddArray(items,
@@ -475,13 +481,19 @@ absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
                                                    query.prompt)};
                 })
       .AddArray(items, [](Query query) { return EncodeTokens(query.prompt); })
-      .AddArray(items, &PrefixQuery::known_token_count);
+      .AddArray(items, &PrefixQuery::known_token_count)
+      .Add(ToSeconds(time_limit));
   ASSIGN_OR_RETURN(const Result result,
                    connection.ExecuteLocalRead(kStatement, parameters));
   std::vector<std::vector<PrefixMatch>> matches(items.size());
   for (int index = 0; index < result.GetRowCount(); ++index) {
     RowReader row = result.GetRow(index);
     const int64_t item_index = row.ReadInteger() - 1;
+    if (row.ReadBool()) {
+      matches.resize(item_index);
+      break;
+    }
+    if (row.ReadInteger() == 0) continue;  // The item has no match.
     PrefixMatch& match = matches.at(item_index).emplace_back();
     match.prompt_token_count = static_cast<int>(row.ReadInteger());
     match.matched_token_count = static_cast<int>(row.ReadInteger());
@@ -503,8 +515,11 @@ absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
   }
   std::vector<std::vector<PrefixMatch>> query_matches;
   query_matches.reserve(queries.size());
-  for (const PrefixQuery& query : queries)
-    query_matches.push_back(matches[indices.at(query)]);
+  for (const PrefixQuery& query : queries) {
+    const size_t item_index = indices.at(query);
+    if (item_index >= matches.size()) break;
+    query_matches.push_back(matches[item_index]);
+  }
   return query_matches;
 }
 

@@ -106,8 +106,10 @@ BatchResult CancelRequests(postgres::Connection& connection,
 // Has entries only for a prefix of `items` if their content exceeds 1 MiB.
 BatchResult FindRequests(postgres::Connection& connection,
                          std::span<const LookupItem> items);
+// Answers only the queries that start within `time_limit`, and the first one.
 absl::StatusOr<std::vector<std::vector<PrefixMatch>>> MatchPrompts(
-    postgres::Connection& connection, std::span<const PrefixQuery> queries);
+    postgres::Connection& connection, std::span<const PrefixQuery> queries,
+    Duration time_limit = std::chrono::hours(1));
 
 absl::StatusOr<RequestPage> ReadRequestPage(postgres::Connection& connection,
                                             const RequestListQuery& query);

@@ -12,8 +12,8 @@
 
 namespace moeserve {
 
-// A postgres::Batcher for writes to existing requests, which is fair between
-// tenants. An item whose request is locked by another session is repeated apart
+// A postgres::Batcher for writes to existing requests.
+// An item whose request is locked by another session is repeated apart
 // from its group, and fails with postgres::IsLockTimeout() after the worker's
 // timeout. `Item` is a RequestReference.
 template <typename Item>
@@ -30,8 +30,9 @@ class RequestWriteBatcher {
 
   void set_interval(Duration interval) { batcher_.set_interval(interval); }
 
-  void Add(Item item, Callback callback) {
-    AddAttempt({std::move(item), std::move(callback), Clock::now()});
+  void Add(Item item, Callback callback, int64_t fairness_key = 0) {
+    AddAttempt(
+        {std::move(item), std::move(callback), fairness_key, Clock::now()});
   }
 
   void AddGroup(absl::FunctionRef<void()> add_items) {
@@ -40,8 +41,7 @@ class RequestWriteBatcher {
 
   // Call every 100 ms.
   void Tick() {
-    for (Call& call : std::exchange(locked_calls_, {}))
-      AddAttempt(std::move(call));
+    for (const Call& call : std::exchange(locked_calls_, {})) AddAttempt(call);
   }
 
   bool IsIdle() const { return batcher_.IsIdle() && locked_calls_.empty(); }
@@ -50,6 +50,7 @@ class RequestWriteBatcher {
   struct Call {
     Item item;
     Callback callback;
+    int64_t fairness_key = 0;
     TimePoint start_time;
   };
 
@@ -78,11 +79,10 @@ class RequestWriteBatcher {
     return outputs;
   }
 
-  void AddAttempt(Call call) {
-    const Item item = call.item;
+  void AddAttempt(const Call& call) {
     batcher_.Add(
-        item,
-        [this, call = std::move(call)](absl::StatusOr<Output> output) {
+        call.item,
+        [this, call](absl::StatusOr<Output> output) {
           if (!output.ok()) return call.callback(output.status());
           if (!output->is_locked)
             return call.callback(std::move(output->claim));
@@ -90,7 +90,7 @@ class RequestWriteBatcher {
             return call.callback(postgres::MakeLockTimeoutError());
           locked_calls_.push_back(call);
         },
-        item.tenant_id);
+        call.fairness_key);
   }
 
   postgres::Worker& worker_;

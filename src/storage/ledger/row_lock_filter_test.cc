@@ -4,6 +4,7 @@
 #include "storage/ledger/open_transaction_testing.h"
 #include "storage/ledger/owner_call.h"
 #include "storage/ledger/schema.h"
+#include "storage/ledger/spool_replayer.h"
 
 namespace moeserve {
 namespace {
@@ -149,6 +150,28 @@ TEST_F(RowLockTest, ReplyNamesTheLockedItemsAndTheirDeliveries) {
               testing::UnorderedElementsAre(testing::Key(1), testing::Key(2)));
 }
 
+TEST_F(RowLockTest, ReplayCommitsTheRecordsOfUnlockedRequests) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  const std::vector<AcceptItem> accepts = {{MakeRequest()}, {MakeRequest()}};
+  ASSERT_OK(AcceptRequests(/*lease_id=*/1, connection, accepts));
+  std::vector<SpoolRecord> records;
+  records.reserve(accepts.size());
+  for (const AcceptItem& accept : accepts) {
+    records.push_back({accept.id, /*lease_id=*/1, /*epoch=*/1,
+                       /*token_count=*/3, RequestStatus::kCompleted});
+  }
+  const char* count_bills = "SELECT count(billed_tokens) FROM requests";
+  OpenTransaction lock = LockRow({accepts[0].id});
+
+  EXPECT_TRUE(postgres::IsLockTimeout(
+      CommitSpoolRecords(connection, records, options_.timeout).status()));
+  EXPECT_EQ(QueryInteger(count_bills), 1);
+
+  lock.Commit();
+  EXPECT_OK(CommitSpoolRecords(connection, records, options_.timeout));
+  EXPECT_EQ(QueryInteger(count_bills), 2);
+}
+
 TEST_F(RowLockTest, LeaseIsRenewedAndNoticesArriveDuringASlowCheckpoint) {
   options_.timeout = std::chrono::minutes(2);  // Longer than RunUntil().
   Gateway& gateway = AddGateway();
@@ -172,6 +195,32 @@ TEST_F(RowLockTest, LeaseIsRenewedAndNoticesArriveDuringASlowCheckpoint) {
                "- interval '4 s'") == 1;
   }));
   EXPECT_TRUE(gateway.ledger->HasPendingWrites());
+}
+
+// A next turn would otherwise stop waiting, and pay for its history again.
+TEST_F(RowLockTest, RenewalAgeOfAPrefixIncludesTheDelayOfItsWrites) {
+  Gateway& gateway = AddGateway();
+  NewRequest request = MakeRequest();
+  request.paid_prompt = MakeTokens(70);
+  request.prompt_token_count = 70;
+  const Ownership ownership = Accept(gateway, request);
+  OpenTransaction lock = LockRow(ownership);
+  const auto get_renewal_age = [&] {
+    const PrefixQuery query{tenant_id_, request.model_fingerprint,
+                            MakeTokens(80)};
+    return Call<std::vector<PrefixMatch>>(gateway, &Ledger::MatchPrompt, query)
+        .value()
+        .at(0)
+        .renewal_age.value();
+  };
+
+  gateway.ledger->Checkpoint(ownership, MakeTokens(1));
+
+  EXPECT_TRUE(
+      RunUntil([&] { return get_renewal_age() > std::chrono::seconds(3); }));
+  lock.Commit();
+  EXPECT_TRUE(
+      RunUntil([&] { return get_renewal_age() < std::chrono::seconds(1); }));
 }
 
 }  // namespace

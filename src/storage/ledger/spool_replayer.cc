@@ -13,6 +13,7 @@
 
 #include "base/status_macros.h"
 #include "storage/ledger/request_store.h"
+#include "storage/ledger/row_lock_filter.h"
 #include "storage/ledger/spool.h"
 
 namespace moeserve {
@@ -91,13 +92,28 @@ absl::StatusOr<std::vector<SpoolRecord>> CommitSpoolRecords(
     postgres::Connection& connection, std::span<const SpoolRecord> records,
     Duration statement_timeout) {
   std::vector<SpoolRecord> unknown_records;
+  RowLockFilter lock_filter;
+  bool has_locked_request = false;
   while (!records.empty()) {
     const auto batch =
         records.first(std::min(records.size(), kReplayBatchSize));
     records = records.subspan(batch.size());
     connection.set_deadline(Clock::now() + statement_timeout);
-    RETURN_IF_ERROR(CommitBatch(connection, batch, unknown_records));
+    std::vector<absl::string_view> ids;
+    for (const SpoolRecord& record : batch) ids.push_back(record.request_id);
+    const auto commit_records = [&, unknown_count = unknown_records.size()](
+                                    std::span<const int> indices) {
+      unknown_records.resize(unknown_count);
+      std::vector<SpoolRecord> unlocked_records;
+      for (const int index : indices) unlocked_records.push_back(batch[index]);
+      return CommitBatch(connection, unlocked_records, unknown_records);
+    };
+    ASSIGN_OR_RETURN(
+        const std::vector<int> locked_indices,
+        lock_filter.RunUnlockedItems(connection, ids, commit_records));
+    has_locked_request |= !locked_indices.empty();
   }
+  if (has_locked_request) return postgres::MakeLockTimeoutError();
   return unknown_records;
 }
 
@@ -123,6 +139,7 @@ absl::Status SpoolReplayer::ReplayFiles(postgres::Connection* connection) {
   }
   for (const std::filesystem::path& path : paths) {
     absl::Status status = ReplayFile(path, connection);
+    if (postgres::IsLockTimeout(status)) continue;  // The file stays.
     if (absl::IsUnavailable(status)) return status;
     // NotFound means that another process has replayed the file.
     if (!status.ok() && !absl::IsNotFound(status) &&

@@ -162,6 +162,15 @@ absl::StatusOr<TenantDirectory> ReadTenants(Connection& connection) {
 absl::StatusOr<TenantDirectory> RefreshTenants(
     Connection& connection, const std::string& known_version,
     const TenantDirectory& known_tenants) {
+  ASSIGN_OR_RETURN(std::optional<TenantDirectory> tenants,
+                   ReadTenantChanges(connection, known_version, known_tenants));
+  if (!tenants) return ReadTenants(connection);
+  return *std::move(tenants);
+}
+
+absl::StatusOr<std::optional<TenantDirectory>> ReadTenantChanges(
+    Connection& connection, const std::string& known_version,
+    const TenantDirectory& known_tenants) {
   // Includes the last change of `known_version`, to show that the log has it.
   constexpr const char* kStatement = R"(
     SELECT DISTINCT tenant_id FROM tenant_changes WHERE number >= (
@@ -170,7 +179,7 @@ absl::StatusOr<TenantDirectory> RefreshTenants(
   ASSIGN_OR_RETURN(
       const Result changes,
       connection.Execute(kStatement, Parameters().Add(Bytes{known_version})));
-  if (changes.GetRowCount() == 0) return ReadTenants(connection);
+  if (changes.GetRowCount() == 0) return std::nullopt;
   std::vector<TenantId> ids(changes.GetRowCount());
   for (int index = 0; index < changes.GetRowCount(); ++index)
     ids[index] = changes.GetRow(index).ReadInteger();

@@ -22,6 +22,12 @@ absl::Status SetTenantWriteDeadline(postgres::Connection& connection);
 // The tenants are ordered by id.
 absl::StatusOr<TenantDirectory> ReadTenants(postgres::Connection& connection);
 
+// Returns the tenants that have changed since `known_version`, merged into
+// `known_tenants`, or nothing if the ledger no longer has those changes.
+absl::StatusOr<std::optional<TenantDirectory>> ReadTenantChanges(
+    postgres::Connection& connection, const std::string& known_version,
+    const TenantDirectory& known_tenants = {});
+
 // Like ReadTenants(), but reads only the changes since `known_tenants`, which
 // are those of `known_version`, if the ledger still has those changes.
 absl::StatusOr<TenantDirectory> RefreshTenants(

@@ -145,19 +145,20 @@ void TenantWatcher::RelayPoll() {
   if (!snapshot_.tenants || std::exchange(is_relaying_, true)) return;
   const auto call =
       std::make_shared<wire::OwnerCall>(MakeTenantPoll(snapshot_.version));
-  channel_.Call(call, [this, version = snapshot_.version,
-                       start_time = Clock::now()](
-                          const absl::StatusOr<wire::OwnerReply>& reply) {
-    is_relaying_ = false;
-    // A direct read in the meantime may be newer than this reply.
-    if (!reply.ok() || version != snapshot_.version) return;
-    if (reply->has_tenant_version()) {
-      ++relayed_snapshot_count_;
-      SetSnapshot({reply->tenant_version(),
-                   std::make_shared<TenantDirectory>(DecodeTenants(*reply))});
-    }
-    FinishWaiters(start_time, absl::OkStatus());
-  });
+  channel_.Call(
+      call, [this, version = snapshot_.version, start_time = Clock::now()](
+                const absl::StatusOr<wire::OwnerReply>& reply) {
+        is_relaying_ = false;
+        // A direct read in the meantime may be newer than this reply.
+        if (!reply.ok() || version != snapshot_.version) return;
+        if (reply->has_tenant_version()) {
+          ++relayed_snapshot_count_;
+          SetSnapshot({reply->tenant_version(),
+                       std::make_shared<TenantDirectory>(
+                           DecodeTenants(*reply, *snapshot_.tenants))});
+        }
+        FinishWaiters(start_time, absl::OkStatus());
+      });
 }
 
 }  // namespace moeserve

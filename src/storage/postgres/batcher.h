@@ -141,6 +141,7 @@ class Batcher {
 
   void FinishBatch(std::vector<Item>& items, std::vector<Output> outputs) {
     std::vector<Group> groups = std::exchange(in_flight_, {});
+    if (items.size() > outputs.size()) pacer_.SkipInterval();
     for (; items.size() > outputs.size(); groups.pop_back()) {
       Group& group = groups.back();
       const auto first_item = items.end() - group.callbacks.size();

@@ -1,13 +1,9 @@
--- Returns true if the owner has been silent for 3 s. An owner that has not
--- renewed since an outage may still be reconnecting, and keeps the request
--- until its lease expires.
+-- Returns true if the owner has been silent for 3 s, not counting an outage.
 CREATE OR REPLACE FUNCTION is_owner_silent(stream streams) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN EXISTS (
-    SELECT FROM leases, availability
-    WHERE id = stream.lease_id AND renewed_at >= start_time
-      AND is_lease_expired(renewed_at, '3 s'));
+    SELECT FROM leases WHERE id = stream.lease_id AND is_lease_expired(renewed_at, '3 s'));
 END $$;
 
 -- Only the owner knows what its client has read, so a live owner is asked to

@@ -82,3 +82,18 @@ BEGIN
     DELETE FROM grants WHERE request_id = item.id AND epoch = item.epoch;
   END LOOP;
 END $$;
+
+-- Returns whether a gateway at each address can still admit requests. The session of
+-- its lease ends with its process, long before the lease expires.
+CREATE OR REPLACE FUNCTION list_peer_leases()
+RETURNS TABLE (address text, is_live boolean) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  session_ids text[] := ARRAY(
+    SELECT split_part(application_name, '-', 3) FROM pg_stat_activity
+    WHERE application_name LIKE 'moeserve-lease-%');
+BEGIN
+  RETURN QUERY
+    SELECT peer_address, bool_or(to_hex(id) = ANY (session_ids)
+                                 AND NOT is_lease_expired(renewed_at, '3 s'))
+    FROM leases WHERE peer_address IS NOT NULL GROUP BY peer_address;
+END $$;

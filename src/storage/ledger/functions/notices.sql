@@ -9,10 +9,16 @@ END $$;
 -- Deletes the handled notices, renews the lease if asked to, and returns the
 -- other notices.
 CREATE OR REPLACE FUNCTION poll_notices(
-  owner_lease_id bigint, handled_ids bigint[], should_renew boolean)
+  owner_lease_id bigint, handled_ids bigint[], should_renew boolean,
+  address text DEFAULT '', delay_seconds double precision DEFAULT 0)
 RETURNS SETOF notices LANGUAGE plpgsql AS $$
 BEGIN
-  IF should_renew THEN PERFORM renew_lease(owner_lease_id); END IF;
+  IF should_renew THEN
+    PERFORM renew_lease(owner_lease_id);
+    UPDATE leases SET peer_address = coalesce(nullif(address, ''), peer_address),
+        write_delay = delay_seconds * interval '1 s'
+      WHERE id = owner_lease_id;
+  END IF;
   DELETE FROM notices WHERE lease_id = owner_lease_id AND id = ANY (handled_ids);
   RETURN QUERY SELECT * FROM notices WHERE lease_id = owner_lease_id ORDER BY id;
 END $$;

@@ -158,7 +158,8 @@ BEGIN
         substr(prompt, 4 * stem_end + 1), 4);
       result.recorded_tokens := other.recorded_count;
       IF other.ended_at IS NULL THEN
-        SELECT extract(epoch FROM now() - renewed_at) INTO result.renewal_age FROM leases
+        SELECT extract(epoch FROM now() - renewed_at + write_delay)
+          INTO result.renewal_age FROM leases
           WHERE id = other.lease_id
             AND NOT EXISTS (SELECT FROM replayed_leases WHERE lease_id = other.lease_id);
       END IF;

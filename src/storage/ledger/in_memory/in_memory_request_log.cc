@@ -221,7 +221,7 @@ void InMemoryRequestLog::ContinueCancel(TenantId tenant_id,
           const absl::StatusOr<Result>& result) mutable {
         if (!result.ok()) return callback(result.status());
         if (!result->ok() || !(*result)->is_cancel_requested ||
-            Clock::now() >= deadline) {
+            policy.IsOverdue() || Clock::now() >= deadline) {
           return callback(*result);
         }
         policy.RecordReply(Clock::now());
@@ -286,6 +286,10 @@ void InMemoryRequestLog::RevokeApiKey(TenantId tenant_id,
         return store.tenants().RevokeApiKey(tenant_id, key_id);
       },
       std::move(callback));
+}
+
+void InMemoryRequestLog::ListPeerLeases(Callback<PeerLeases> callback) {
+  PostError(std::move(callback), MakeUnimplementedError());
 }
 
 void InMemoryRequestLog::ServeRelayedCall(wire::OwnerCall /*call*/,

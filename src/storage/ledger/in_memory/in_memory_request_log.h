@@ -49,6 +49,8 @@ class InMemoryRequestLog final : public Ledger {
   bool AdoptSpoolRecords(std::string_view /*bytes*/) override { return false; }
   void RestartResumeWindow(const RequestQuery& /*query*/,
                            Duration /*retry_delay*/) override {}
+  void SetPeerAddress(std::string /*address*/) override {}
+  void ListPeerLeases(Callback<PeerLeases> callback) override;
   void ServeRelayedCall(wire::OwnerCall call,
                         Callback<wire::OwnerReply> callback) override;
 

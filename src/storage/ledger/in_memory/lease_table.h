@@ -47,10 +47,8 @@ class LeaseTable {
     return Clock::now() < leases_[lease_id].renewal_time + kSilenceTimeout;
   }
 
-  // A holder that has not renewed since an outage may still be reconnecting.
   bool IsSilent(LeaseId lease_id) const {
-    return leases_[lease_id].renewal_time >= availability_start_time_ &&
-           IsExpired(lease_id, kSilenceTimeout);
+    return IsExpired(lease_id, kSilenceTimeout);
   }
 
   // Records that the gateway has exited, and that its spool is committed.

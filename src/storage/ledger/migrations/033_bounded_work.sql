@@ -47,3 +47,9 @@ DROP FUNCTION IF EXISTS accept_requests;
 CREATE TABLE payload_sum AS
   SELECT coalesce(sum(byte_count), 0)::bigint AS byte_count FROM payload_totals;
 DROP FUNCTION IF EXISTS find_requests;
+
+-- Where other gateways connect to the holder; NULL for a gateway of 0.8.0.
+ALTER TABLE leases ADD peer_address text;
+-- The holder had committed the writes that were due this long before its renewal.
+ALTER TABLE leases ADD write_delay interval NOT NULL DEFAULT '0';
+DROP FUNCTION IF EXISTS poll_notices;
