@@ -9,7 +9,6 @@ from harness.client import Client
 from harness.expectations import count_expert_calls
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes, kill_processes,
                           wait_for_health)
-from harness.program import wait_until
 
 BODY = {"prompt": [1, 900, 901], "max_tokens": 20, "ignore_eos": True}
 PROMOTION_SECONDS = 23  # From the loss of a primary until a standby accepts writes.

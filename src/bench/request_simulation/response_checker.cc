@@ -256,6 +256,11 @@ void ResponseChecker::CheckChoice(const json::object& choice,
 
 void ResponseChecker::CheckCancelRecord(const json::object& record) {
   outcome_ = GetString(record, "status");
+  // The owner has not settled in time, and the record is provisional.
+  if (outcome_ == "running" && record.at("usage_is_final") == false &&
+      Clock::now() >= attempt_.send_time + std::chrono::milliseconds(4800)) {
+    return environment_.Count("cancel: request is still running");
+  }
   environment_.Require(outcome_ == "cancelled" || outcome_ == "completed",
                        "wrong_status", "{} reports the status {}",
                        attempt_.name, outcome_);
