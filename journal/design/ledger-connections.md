@@ -33,6 +33,9 @@ A stall of either connection still relays the calls of both. A cut-off gateway w
 The filter remembers the locked ids and checks them first, so a batch waits only for a lock that is new. If the query explains nothing, as with a lock on a table, the whole batch is reported as locked after 200 ms.
 That is below the 300 ms after which a call is relayed, so no peer gets a copy. A skipped checkpoint or settlement is repeated every 100 ms, and meanwhile has its replica on an orchestrator.
 
+With commits of 300 ms, a relayed copy met the lock of its own original, and its reply discarded the original's success: `[DONE]` took up to 27 s (a tester of the fix, a model).
+So a reply that reports a lock counts only once the other path has ended (`RelayedCopyThatMeetsTheLockOfItsOriginalRepeatsNothing`).
+
 A gateway of 0.8.0 would take a skipped settlement for a committed one. So a call says whether its sender reads `locked_indices`, and otherwise fails as a whole.
 
 ## Deadlines

@@ -15,6 +15,11 @@ constexpr Duration kRelayDelay = std::chrono::milliseconds(300);
 // One call of each kind, as from one gateway that is cut off.
 constexpr size_t kMaxRelayedCallCount = 5;
 
+// The lock that a reply reports may be that of the same call on the other path.
+bool IsCompleteReply(const absl::StatusOr<wire::OwnerReply>& reply) {
+  return reply.ok() && reply->locked_indices().empty();
+}
+
 }  // namespace
 
 OwnerChannel::OwnerChannel(boost::asio::io_context& event_loop,
@@ -112,7 +117,7 @@ void OwnerChannel::Submit(const std::shared_ptr<PendingCall>& pending,
       [this, &lane, pending, now](absl::StatusOr<wire::OwnerReply> reply) {
         lane.submission_times.pop_front();
         lane.has_failed = !reply.ok();
-        pending->direct_error = reply.status();
+        if (!IsCompleteReply(reply)) pending->direct_reply = reply;
         if (!reply.ok() && &lane == &lease_lane_) renewal_time_.reset();
         if (reply.ok() && pending->call->should_renew_lease())
           RecordRenewal(now);
@@ -133,9 +138,9 @@ void OwnerChannel::Relay(const std::shared_ptr<PendingCall>& pending) {
 void OwnerChannel::FinishAttempt(const std::shared_ptr<PendingCall>& pending,
                                  absl::StatusOr<wire::OwnerReply> reply) {
   if (!pending->callback) return;
-  if (!reply.ok()) {
-    if (pending->is_being_relayed || pending->direct_error.ok()) return;
-    reply = pending->direct_error;
+  if (!IsCompleteReply(reply)) {
+    if (pending->is_being_relayed || !pending->direct_reply) return;
+    if (!reply.ok()) reply = *pending->direct_reply;
   }
   std::erase(pending_calls_, pending);
   std::exchange(pending->callback, nullptr)(std::move(reply));

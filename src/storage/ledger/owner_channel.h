@@ -64,7 +64,7 @@ class OwnerChannel {
     Callback callback;  // Empty once it has run.
     bool is_submitted = false;
     bool is_being_relayed = false;
-    absl::Status direct_error;
+    std::optional<absl::StatusOr<wire::OwnerReply>> direct_reply;
   };
 
   struct RelayedCall {

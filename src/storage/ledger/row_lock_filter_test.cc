@@ -197,6 +197,42 @@ TEST_F(RowLockTest, LeaseIsRenewedAndNoticesArriveDuringASlowCheckpoint) {
   EXPECT_TRUE(gateway.ledger->HasPendingWrites());
 }
 
+TEST_F(RowLockTest, RelayedCopyThatMeetsTheLockOfItsOriginalRepeatsNothing) {
+  options_.timeout = std::chrono::minutes(2);  // Longer than RunUntil().
+  int relay_count = 0;
+  std::vector<std::function<void()>> relayed_replies;
+  Gateway& gateway =
+      AddGateway([&](const wire::OwnerCall& call, auto callback) {
+        wire::OwnerReply reply;
+        reply.add_locked_indices(0);
+        relay_count += call.progress_size();
+        relayed_replies.push_back(std::bind_front(callback, reply));
+      });
+  const Ownership ownership = Accept(gateway);
+  OpenTransaction(options_.url, kAddSlowUpdateTrigger).Commit();
+  OpenTransaction delay(
+      options_.url,
+      "SELECT pg_advisory_xact_lock(hashtext('" + ownership.request_id + "'))");
+  bool is_settled = false;
+  gateway.ledger->Settle(
+      ownership, MakeTokens(3), {},
+      [&](const auto& outcome) { is_settled = outcome.ok(); });
+  ASSERT_TRUE(RunUntil([&] {
+    for (const auto& send_reply : std::exchange(relayed_replies, {}))
+      send_reply();
+    return relay_count >= 2;
+  }));
+
+  delay.Commit();
+  ASSERT_TRUE(RunUntil([&] {
+    return is_settled ||
+           QueryInteger("SELECT count(billed_tokens) FROM requests") == 1;
+  }));
+  const OpenTransaction lock = LockRow(ownership);  // Blocks every repeat.
+
+  EXPECT_TRUE(RunUntil([&] { return is_settled; }));
+}
+
 // A next turn would otherwise stop waiting, and pay for its history again.
 TEST_F(RowLockTest, RenewalAgeOfAPrefixIncludesTheDelayOfItsWrites) {
   Gateway& gateway = AddGateway();
