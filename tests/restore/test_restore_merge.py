@@ -8,6 +8,7 @@ import pytest
 
 from harness.client import Client
 from harness.cluster import Cluster
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger import get_ledger
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
                           wait_for_record, wait_for_status)
@@ -335,3 +336,24 @@ def test_a_request_that_runs_in_the_dump_of_a_lost_ledger_ends_while_its_gateway
     assert 0 < record["usage"]["expert_calls"] < stream.usage["expert_calls"]
     assert ledger.read_report("usage", "--tenant=tenant-0")[0]["expert_calls"] == \
         record["usage"]["expert_calls"]
+
+
+@mark_known_issue("the union prefers the backup's record only if it is completed or cancelled")
+def test_a_newer_dump_settles_a_request_that_runs_in_an_older_one(
+        start_cluster, create_ledger, tmp_path):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS,
+                            expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.001"])
+    client = cluster.make_client()
+    stream = client.open_stream(LONG_BODY).read_tokens(1)
+    get_ledger(cluster).run_command("backup", tmp_path / "older")
+    stream.close()
+    wait_for_record(client, stream.request_id, "failed")
+    get_ledger(cluster).run_command("backup", tmp_path / "newer")
+    ledger = create_ledger()
+
+    for name in ("older", "newer"):
+        ledger.run_command("restore", tmp_path / name, "--unverified-keys=keep")
+
+    statuses = ledger.run_sql("SELECT status FROM requests")
+    with check_known_issue():
+        assert statuses == ["failed"]

@@ -191,3 +191,15 @@ def test_arguments_may_precede_the_name_of_one_of_several_tools(tmp_path, start_
     assert choice["finish_reason"] == "tool_calls"
     with check_known_issue():
         assert spell_tokens(choice["token_ids"]).startswith('<tool_call>\n{"arguments": {')
+
+
+@mark_known_issue("a stop token ends generation before the marker is confirmed")
+def test_stop_token_does_not_end_a_text_marker(tmp_path, start_cluster):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config(
+        "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))
+    cluster = start_cluster(model_dir=import_checkpoint(checkpoint, write_format(tmp_path)))
+
+    choice = get_streamed_choice(cluster, force_text("<c>[") | {"stop_token_ids": [ord("c")]})
+
+    with check_known_issue():
+        assert choice["finish_reason"] == "tool_calls"

@@ -157,7 +157,9 @@ def test_next_turn_is_refused_until_a_paused_gateway_commits_its_bill(start_clus
     assert get_cached_count(send_turn(client, history + MESSAGE)) >= len(history) - 1
 
 
-def test_refused_next_turn_uses_no_quota(start_cluster):
+@pytest.mark.parametrize("is_array", [False, pytest.param(True, marks=mark_known_issue(
+    "only the prompt whose lookup failed is refunded"))])
+def test_refused_next_turn_uses_no_quota(start_cluster, is_array):
     cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
                             orchestrator_flag=NO_ADMISSION_LIMITS)
     # The burst covers the first turn. The next turn's prompt is over 10 s of the rate.
@@ -170,12 +172,14 @@ def test_refused_next_turn_uses_no_quota(start_cluster):
     stream = first_client.open_stream(body).read_tokens(1)
 
     with freeze_processes(cluster.get_pids("gateway")[:1]):
-        refusal = send_turn(client, PROMPT + reference["token_ids"] + [7] * 3500)
+        history, message = PROMPT + reference["token_ids"], [7] * 3500
+        refusal = send_turn(client, [history + MESSAGE, message] if is_array else history + message)
         response = send_turn(client, [1])
 
     stream.close()
     assert refusal.parse_json(503)["error"]["code"] == "ledger_unavailable"
-    assert response.status == 200
+    with check_known_issue():
+        assert response.status == 200
 
 
 def test_history_is_paid_once_after_a_restore_that_renumbers_its_tenant(start_cluster, dump_file):
@@ -283,3 +287,17 @@ def test_prompt_that_is_repeated_before_its_commit_is_paid_once(start_cluster):
 
     with check_known_issue():
         assert cached_count == 199
+
+
+@mark_known_issue("a lookup ends after eight prompts that branch off")
+def test_answer_with_many_branches_is_paid_once(start_cluster):
+    client = start_cluster(orchestrator_flag=NO_CACHE_FLAGS).create_tenant(
+        expert_calls_per_second=None)
+    reply = generate_reply(client, {"prompt": PROMPT})
+    for index in range(10, 20):
+        send_turn(client, PROMPT + reply[:index] + [reply[index] ^ 1]).parse_json()
+
+    cached_count = get_cached_count(send_turn(client, PROMPT + reply + MESSAGE))
+
+    with check_known_issue():
+        assert cached_count == 239
