@@ -33,6 +33,16 @@ A wrong guess: I first left the echoed text in the fixed part, as it is only as 
 
 440 successful responses and 136 errors, from all combinations of prompts, `stream`, `n`, `echo`, `return_token_ids` and both kinds of logprobs, have the same bytes as before.
 
+## Three regressions of the first version
+
+The tester of this change, a model, found them within half an hour.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Over TLS, an HTTP/1.0 client that decodes no chunks lost each long event | Each piece was a chunk, so size lines fell inside the event | For such a client, the event is measured first, and is one chunk |
+| 2,048 unread resumes with a schema of 250 kB took 2,025 MiB; 0.8.0 took 584 | The fixed text of an event had left the socket's buffer, and with it the limit | It counts, as does a body's: 559 MiB. Such connections can be reset again |
+| A cancel reset a client that was reading the logprobs of a billed first token | The settlement waited for the event's end | It waits for the token's offset. The rest follows, and holds the stream's slots |
+
 ## What is not in pieces
 
 The text that one choice generated, a body or a terminal event of `/v1/responses`, and the responses of `/tokenize` and `/detokenize` are formatted whole; the last two on a thread.

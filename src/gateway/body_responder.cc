@@ -47,7 +47,10 @@ void BodyResponder::Advance() {
     }
   }
   if (state_ == State::kMeasuring) EndMeasurementIfInterrupted();
-  if (formatter_ && is_backlog_turn()) ContinueFormatting();
+  if (formatter_ && is_backlog_turn()) {
+    ContinueFormatting();
+    exchange().SetPendingByteCount(formatter_ ? formatter_->section_size() : 0);
+  }
   if (formatter_ && CanWrite()) ScheduleAdvance(/*is_backlog=*/true);
   if (state_ == State::kSending) SettleDeliveredCancels();
   if (state_ == State::kSending && PollFlush(*end_offset_)) {

@@ -41,6 +41,7 @@ class FakeExchange : public HttpExchange {
 
   int offset_read_count() const { return offset_read_count_; }
   uint64_t write_count() const { return write_count_; }
+  size_t pending_byte_count() const { return pending_byte_count_; }
   size_t content_length() const { return content_length_; }
   bool is_released() const { return is_released_; }
   const HttpResponse& response() const { return response_.value(); }
@@ -54,6 +55,9 @@ class FakeExchange : public HttpExchange {
   uint64_t ContinueBody(std::string_view piece,
                         std::span<uint64_t> offsets) override;
   size_t GetMaxPieceSize() const override { return max_piece_size_; }
+  void SetPendingByteCount(size_t count) override {
+    pending_byte_count_ = count;
+  }
   void StartStream(const HttpResponse& head) override { response_ = head; }
   uint64_t WriteMappedStream(std::string_view data, size_t prefix_size,
                              bool is_urgent) override;
@@ -79,6 +83,7 @@ class FakeExchange : public HttpExchange {
   size_t delivered_body_size_ = 0;
   size_t max_piece_size_ = SIZE_MAX;
   size_t content_length_ = 0;
+  size_t pending_byte_count_ = 0;
   uint64_t write_limit_ = kNoLimit;
   std::optional<uint64_t> watched_offset_;
   std::optional<HttpResponse> response_;

@@ -108,6 +108,44 @@ TEST_F(LargeResponseTest, CancelledStreamCompletesItsEventBeforeItsEnd) {
               testing::HasSubstr(R"("completion_tokens":1,)"));
 }
 
+TEST_F(LargeResponseTest, CancelWaitsForNoPartOfAnEventAfterItsBilledText) {
+  SetQuota(/*max_streams=*/1, kUnlimited);
+  FakeExchange& client = StartStream(3);
+  client.set_max_piece_size(180);  // Between the text and the event's end.
+  client.SetWriteLimit(1);
+  WaitUntilBlocked(client);
+  const std::string id = client.GetHeader("x-request-id");
+
+  const FakeExchange& cancel =
+      WaitForEnd(Send("POST", "/v1/requests/" + id + "/cancel"));
+
+  EXPECT_EQ(cancel.GetBodyField("/usage/completion_tokens"), 1);
+  ASSERT_TRUE(client.IsConnected());
+  EXPECT_EQ(WaitForEnd(StartStream(1)).response().status, 429);
+  client.SetWriteLimit(FakeExchange::kNoLimit);
+  EXPECT_THAT(WaitForEnd(client).events().back(),
+              testing::EndsWith("\"position\":0}\n\n"));
+  EXPECT_THAT(client.terminal_events(), testing::EndsWith("[DONE]\n\n"));
+}
+
+TEST_F(LargeResponseTest, CountsTheTextThatWaitsForLaterPieces) {
+  const std::string body = fmt::format(
+      R"({{"input":"","max_output_tokens":1,"text":{{"format":{{)"
+      R"("type":"json_schema","schema":{{}},"description":"{}"}}}},"stream":)",
+      std::string(50'000, 'a'));
+  for (const char* suffix : {"true}", "false}"}) {
+    FakeExchange& client = Send("POST", "/v1/responses", body + suffix);
+    client.set_max_piece_size(kPieceSize);
+    client.SetWriteLimit(1);
+
+    WaitUntilBlocked(client);
+
+    EXPECT_GT(client.pending_byte_count(), 50'000);
+    client.SetWriteLimit(FakeExchange::kNoLimit);
+    EXPECT_EQ(WaitForEnd(client).pending_byte_count(), 0);
+  }
+}
+
 TEST_F(LargeResponseTest, LongEventIsNotBilledBeforeItsText) {
   FakeExchange& client = SendBody(MakeLongEventBody(), /*write_limit=*/2);
   WaitUntilBlocked(client);

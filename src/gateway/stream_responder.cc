@@ -40,7 +40,7 @@ StreamResponder::StreamResponder(RequestContext& context, Setup setup)
       keep_alive_timer_(context.event_loop) {}
 
 void StreamResponder::Advance() {
-  if (long_event_ && state_ < State::kSettling) ContinueLongEvent();
+  if (long_event_ && is_backlog_turn()) ContinueLongEvent();
   if (state_ < State::kFlushing) {
     const bool is_ready = !FindError() && ClaimRequests();
     if (is_ready && state_ == State::kStarting) StartStream();
@@ -54,19 +54,29 @@ void StreamResponder::Advance() {
       runner_.source().Release();
     }
   }
-  const uint64_t end_offset =
-      long_event_ ? kUnwrittenOffset : delivery_map_.end_offset();
   if (state_ == State::kFlushing &&
-      (end_offset == 0 || PollFlush(end_offset))) {
+      (GetFlushOffset() == 0 || PollFlush(GetFlushOffset()))) {
     state_ = State::kSettling;
     runner_.Settle(CountDeliveredTokens(), FindError());
+    // The first token is billed before the rest of its event.
+    if (long_event_ && exchange().IsConnected()) runner_.ReacquireStreamSlot();
   }
   RecordProgress();
-  if (state_ == State::kSettling && AreRequestsSettled()) {
+  if (long_event_ && CanWrite()) ScheduleAdvance(/*is_backlog=*/true);
+  if (state_ == State::kSettling && AreRequestsSettled() &&
+      !(long_event_ && exchange().IsConnected())) {
+    runner_.source().Release();
     SendTerminalEvent();
     state_ = State::kEnded;
     Finish();
   }
+}
+
+uint64_t StreamResponder::GetFlushOffset() const {
+  const bool lacks_token =
+      long_event_ && runner_.start_position() + delivery_map_.token_count() <
+                         formatter_->token_count();
+  return lacks_token ? kUnwrittenOffset : delivery_map_.end_offset();
 }
 
 // Only an event of several pieces, or a recorded token, takes a backlog turn.
@@ -180,7 +190,6 @@ void StreamResponder::WriteTokens() {
     byte_count += StartEvent();
   }
   exchange().Uncork();
-  if (long_event_ && CanWrite()) ScheduleAdvance(/*is_backlog=*/true);
   if (source.tokens().size() > formatter_->token_count()) {
     hold_cause_ = exchange().IsWriteBlocked() || long_event_
                       ? StreamGapCause::kClient
@@ -200,11 +209,34 @@ size_t StreamResponder::StartEvent() {
   // The first token carries the prompt's cost, so its text alone delivers it.
   event.token_offsets().push_back(position == 0 ? text_end
                                                 : event.text().size());
-  const size_t byte_count = WritePiece(event);
-  if (!event.is_read())
-    long_event_ = std::make_unique<LazyText>(std::exchange(event, {}));
+  std::unique_ptr<LongEvent> long_event;
+  size_t byte_count = 0;
+  if (exchange().ExposesChunks()) {
+    long_event = std::make_unique<LongEvent>(LongEvent{.measured_text = event});
+    byte_count = MeasurePiece(*long_event);
+  }
+  if (!long_event || !long_event->measured_text) byte_count = WritePiece(event);
+  if (!event.is_read()) {
+    long_event_ =
+        long_event ? std::move(long_event) : std::make_unique<LongEvent>();
+    long_event_->text = std::exchange(event, {});
+    exchange().SetPendingByteCount(long_event_->text.text_size());
+  }
   RecordTokenWrite(position);
   return byte_count;
+}
+
+size_t StreamResponder::MeasurePiece(LongEvent& event) {
+  thread_local ResponsePiece piece;
+  piece.Clear();
+  event.measured_text->Read(exchange().GetMaxPieceSize(), piece);
+  event.measured_size += piece.bytes.size();
+  if (event.measured_text->is_read()) {
+    event.measured_text.reset();
+    if (event.measured_size > piece.bytes.size())
+      exchange().StartChunk(event.measured_size);
+  }
+  return piece.bytes.size();
 }
 
 size_t StreamResponder::WritePiece(LazyText& event) {
@@ -220,12 +252,13 @@ size_t StreamResponder::WritePiece(LazyText& event) {
 }
 
 void StreamResponder::ContinueLongEvent() {
-  for (size_t byte_count = 0;
-       is_backlog_turn() && CanWrite() && byte_count < kMaxBytesPerTurn;) {
-    byte_count += WritePiece(*long_event_);
-    if (long_event_->is_read()) return long_event_.reset();
+  for (size_t byte_count = 0; CanWrite() && byte_count < kMaxBytesPerTurn;) {
+    byte_count += long_event_->measured_text ? MeasurePiece(*long_event_)
+                                             : WritePiece(long_event_->text);
+    if (!long_event_->text.is_read()) continue;
+    long_event_.reset();
+    return exchange().SetPendingByteCount(0);
   }
-  if (CanWrite()) ScheduleAdvance(/*is_backlog=*/true);
 }
 
 // The Generation reports the gaps of tokens that were not held.

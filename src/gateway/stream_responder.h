@@ -27,6 +27,14 @@ class StreamResponder : public Responder {
     kEnded,
   };
 
+  // An event of several pieces, until its last is written.
+  struct LongEvent {
+    LazyText text;
+    // If the exchange exposes chunks, a copy is read first, for the size.
+    std::optional<LazyText> measured_text;
+    size_t measured_size = 0;
+  };
+
   void Advance() override;
   double GetUnpaidFraction() const override;
   void StartStream();
@@ -41,8 +49,11 @@ class StreamResponder : public Responder {
   // return the size of their piece.
   size_t StartEvent();
   size_t WritePiece(LazyText& event);
-  // Writes more of `long_event_`, in backlog turns.
+  // Writes more of `long_event_`, for one backlog turn.
   void ContinueLongEvent();
+  size_t MeasurePiece(LongEvent& event);
+  // Returns the offset that delivers all formatted tokens, or 0 without any.
+  uint64_t GetFlushOffset() const;
   void RecordTokenWrite(int position);
   void LimitUnsentTokens();
   void ScheduleKeepAlive();
@@ -57,8 +68,7 @@ class StreamResponder : public Responder {
   State state_ = State::kStarting;
   std::optional<StreamFormatter> formatter_;  // Set by StartStream().
   DeliveryMap delivery_map_;                  // From the start position.
-  // An event of several pieces, until its last is written.
-  std::unique_ptr<LazyText> long_event_;
+  std::unique_ptr<LongEvent> long_event_;
   TimePoint last_write_time_;
   TimePoint last_token_time_;
   // Set if the next token could not be written when it was due.

@@ -63,8 +63,8 @@ def test_http_1_0_stream_over_tls_has_a_last_chunk_only_if_complete(
         gateway_flag=[f"--tls-certificate-file={certificate}", f"--tls-key-file={key}"])
     client = cluster.make_client()
 
-    def open_response():
-        body = json.dumps(SHORT_BODY | {"stream": True})
+    def open_response(fields=None):
+        body = json.dumps(SHORT_BODY | {"stream": True} | (fields or {}))
         with ssl.create_default_context().wrap_socket(
                 connect(client.base_url), server_hostname="127.0.0.1") as connection:
             connection.sendall(f"POST /v1/completions HTTP/1.0\r\nContent-Length: {len(body)}\r\n"
@@ -74,11 +74,17 @@ def test_http_1_0_stream_over_tls_has_a_last_chunk_only_if_complete(
         assert (response.status, response.chunked) == (200, True)
         return response
 
-    with open_response() as response:
-        # A client that decodes no chunks still finds whole events.
-        assert re.fullmatch(
-            rb"([0-9a-f]+\r\n((data: \{.*\}|data: \[DONE\]|: keep-alive)\n\n)+\r\n)+0\r\n\r\n",
-            response.fp.read())
+    long_event_fields = {"prompt": [1000] * 500, "max_tokens": 1, "n": 2, "echo": True,
+                         "logprobs": 2}
+    for fields in (None, long_event_fields):
+        with open_response(fields) as response:
+            # A client that decodes no chunks still finds whole events.
+            assert re.fullmatch(
+                rb"([0-9a-f]+\r\n((data: \{.*\}|data: \[DONE\]|: keep-alive)\n\n)+\r\n)+0\r\n\r\n",
+                response.fp.read())
+
+    with open_response(long_event_fields) as response:
+        assert response.read().endswith(b"data: [DONE]\n\n")
 
     with freeze_processes(cluster.get_pids("expert-host")), open_response() as response:
         kill_processes(cluster.get_pids("gateway"))

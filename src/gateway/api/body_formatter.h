@@ -53,6 +53,8 @@ class BodyFormatter {
   bool is_finished() const {
     return section_index_ > choice_count_ && section_.is_read();
   }
+  // The formatted text that it holds.
+  size_t section_size() const { return section_.text_size(); }
   // So far, with each echo of a prompt.
   int64_t decoded_token_count() const { return decoded_token_count_; }
 

@@ -53,6 +53,7 @@ class LazyText {
   // Keeps the capacity.
   void Clear();
 
+  size_t text_size() const { return text_.size(); }
   bool is_read() const { return read_size_ == text_.size(); }
 
   // The text without its lists. Append to it directly; it must end after them.

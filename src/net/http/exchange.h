@@ -80,6 +80,10 @@ class HttpExchange {
   // IsWriteBlocked(), is never dropped for the server's memory limit.
   virtual size_t GetMaxPieceSize() const = 0;
 
+  // Counts `byte_count` bytes, which the caller keeps for later pieces, against
+  // that limit until the next call. They can get the connection reset.
+  virtual void SetPendingByteCount(size_t /*byte_count*/) {}
+
   // Sends the status and headers of a response whose length is unknown.
   virtual void StartStream(const HttpResponse& head) = 0;
 
@@ -94,6 +98,11 @@ class HttpExchange {
   virtual uint64_t WriteMappedStream(std::string_view data, size_t prefix_size,
                                      bool is_urgent) = 0;
 
+  // True if the client may see the framing of a stream's chunks. Precede data
+  // that must not be interrupted, and takes several writes, by StartChunk().
+  virtual bool ExposesChunks() const { return false; }
+  virtual void StartChunk(size_t /*chunk_size*/) {}
+
   // Makes the writes between Cork() and Uncork() share a system call and their
   // packets. Call both in one handler.
   virtual void Cork() {}
@@ -102,8 +111,9 @@ class HttpExchange {
   // Sends `data`, which may be empty, and completes the response.
   virtual void EndStream(std::string_view data) = 0;
 
-  // True while the kernel takes no more bytes. Further writes are buffered
-  // without limit, so a stream should wait for HandleWritable().
+  // True while the kernel takes no more bytes, or an abort is pending. Further
+  // writes are buffered without limit, so a stream should wait for
+  // HandleWritable().
   virtual bool IsWriteBlocked() const = 0;
 
   virtual bool IsConnected() const = 0;
@@ -123,8 +133,8 @@ class HttpExchange {
   // timeout. HandleDisconnect() follows; the delivered offset is then final.
   virtual void Abort() = 0;
 
-  // Like Abort(), but if the client acknowledges `offset` before the reset, the
-  // response may continue, without the writes in between.
+  // Like Abort(), but if the client acknowledges `offset` before the reset, and
+  // no write has been discarded, the response may continue.
   virtual void AbortUnlessDelivered(uint64_t /*offset*/) { Abort(); }
 };
 

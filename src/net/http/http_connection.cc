@@ -196,6 +196,7 @@ void HttpConnection::ReleaseExchange() {
   observer_ = nullptr;
   watched_offset_.reset();
   if (!IsConnected()) return;
+  SetPendingByteCount(0);
   if (!is_response_complete_ || !IsActive())
     return Close(/*should_reset=*/true);
   FinishResponse();
@@ -293,6 +294,11 @@ size_t HttpConnection::GetMaxPieceSize() const {
                     kMinPieceSize, kMaxPieceSize);
 }
 
+void HttpConnection::SetPendingByteCount(size_t byte_count) {
+  pending_byte_count_ = byte_count;
+  UpdateBufferedByteCount();
+}
+
 // The margin is for TLS records, and for the small events before a piece.
 size_t HttpConnection::CountUnreservedBytes() const {
   if (observer_ == nullptr) return buffered_byte_count_;
@@ -310,15 +316,26 @@ void HttpConnection::StartStream(const HttpResponse& head) {
     // Over TLS, nginx takes a reset for the end too, but it decodes chunks. To
     // an SSE parser that does not, they add only unknown fields and empty
     // lines.
-    supports_chunks_ = socket_.has_tls();
+    supports_chunks_ = exposes_chunks_ = socket_.has_tls();
   }
   if (IsConnected()) Write(FormatHead(head, std::nullopt));
+}
+
+void HttpConnection::StartChunk(size_t chunk_size) {
+  unwritten_chunk_size_ = chunk_size;
+  Write(fmt::format("{:x}\r\n", chunk_size));
 }
 
 uint64_t HttpConnection::WriteMappedStream(std::string_view data,
                                            size_t prefix_size, bool is_urgent) {
   std::string_view bytes = supports_chunks_ ? FormatChunk(data) : data;
-  const size_t line_end_size = supports_chunks_ ? kLineEnd.size() : 0;
+  size_t line_end_size = supports_chunks_ ? kLineEnd.size() : 0;
+  if (unwritten_chunk_size_ > 0) {
+    unwritten_chunk_size_ -= data.size();
+    bytes = bytes.substr(bytes.size() - data.size() - line_end_size);
+    if (unwritten_chunk_size_ > 0)
+      bytes.remove_suffix(std::exchange(line_end_size, 0));
+  }
   const size_t suffix_size = data.size() - prefix_size + line_end_size;
   // Linux acknowledges as soon as its application has read two small segments,
   // but delays the acknowledgement of a single one by up to 40 ms, in which a
@@ -363,13 +380,15 @@ uint64_t HttpConnection::Write(std::string_view data, bool is_last) {
 }
 
 void HttpConnection::HandleWrite() {
+  abort_revocation_offset_ = UINT64_MAX;
   UpdateBufferedByteCount();
   WaitUntilWritable();
   if (socket_.has_failed()) WaitUntilReadable();
 }
 
 void HttpConnection::WaitUntilWritable() {
-  if (!IsWriteBlocked() || std::exchange(is_waiting_until_writable_, true)) {
+  if (!socket_.is_write_blocked() ||
+      std::exchange(is_waiting_until_writable_, true)) {
     return;
   }
   DiscardBacklogIfProcessDies();
@@ -415,8 +434,9 @@ bool HttpConnection::NotifyIfDelivered() {
 }
 
 void HttpConnection::UpdateBufferedByteCount() {
-  const size_t byte_count =
-      reader_.GetBufferedByteCount() + socket_.unsent_byte_count();
+  const size_t byte_count = reader_.GetBufferedByteCount() +
+                            socket_.unsent_byte_count() +
+                            (IsActive() ? pending_byte_count_ : 0);
   if (byte_count == buffered_byte_count_) return;
   server_.AddBufferedBytes(byte_count - buffered_byte_count_);
   buffered_byte_count_ = byte_count;

@@ -50,13 +50,18 @@ class HttpConnection
   uint64_t ContinueBody(std::string_view piece,
                         std::span<uint64_t> offsets) override;
   size_t GetMaxPieceSize() const override;
+  void SetPendingByteCount(size_t byte_count) override;
   void StartStream(const HttpResponse& head) override;
   uint64_t WriteMappedStream(std::string_view data, size_t prefix_size,
                              bool is_urgent) override;
+  bool ExposesChunks() const override { return exposes_chunks_; }
+  void StartChunk(size_t chunk_size) override;
   void EndStream(std::string_view data) override;
   void Cork() override { socket_.Cork(); }
   void Uncork() override;
-  bool IsWriteBlocked() const override { return socket_.is_write_blocked(); }
+  bool IsWriteBlocked() const override {
+    return socket_.is_write_blocked() || state_ == State::kAborting;
+  }
   bool IsConnected() const override { return state_ != State::kClosed; }
   uint64_t GetDeliveredOffset() override;
   Duration GetRoundTripTime() override { return socket_.GetRoundTripTime(); }
@@ -108,11 +113,14 @@ class HttpConnection
   Observer* observer_ = nullptr;
   HttpHeaders common_headers_;  // Of the response to the current request.
   bool supports_chunks_ = true;
+  bool exposes_chunks_ = false;
   bool is_keep_alive_ = true;
   bool has_client_requested_close_ = false;
   bool is_head_request_ = false;
   bool is_response_complete_ = false;
   size_t unwritten_body_size_ = 0;
+  size_t unwritten_chunk_size_ = 0;  // After StartChunk().
+  size_t pending_byte_count_ = 0;
   std::optional<uint64_t> watched_offset_;
   uint64_t abort_revocation_offset_ = UINT64_MAX;  // Valid in kAborting.
   boost::asio::steady_timer delivery_timer_;

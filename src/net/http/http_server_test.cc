@@ -468,6 +468,17 @@ TEST_F(HttpServerTest, DropsSmallerRequestBeforeThePieceOfAResponse) {
   EXPECT_TRUE(exchange->IsConnected());
 }
 
+TEST_F(HttpServerTest, PendingBytesCountTowardTheMemoryLimit) {
+  StartServer({.max_buffered_bytes = 3000});
+  tcp::socket client = Connect(kRequest);
+  const auto exchange = TakeExchange();
+
+  exchange->SetPendingByteCount(3001);
+
+  EXPECT_TRUE(RunUntil(event_loop_, [this] { return is_disconnected_; }));
+  EXPECT_EQ(server_->buffered_byte_count(), 0);
+}
+
 TEST_F(HttpServerTest, RefusesLargestRequestAtMemoryLimit) {
   StartServer({.max_buffered_bytes = 3000});
   const std::string head = "PUT / HTTP/1.1\r\nContent-Length: 9000\r\n\r\n";
