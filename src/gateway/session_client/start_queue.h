@@ -2,13 +2,12 @@
 #define MOESERVE_GATEWAY_SESSION_CLIENT_START_QUEUE_H_
 
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
 #include "base/clock.h"
+#include "base/round_robin_queue.h"
 #include "model/generation_request.h"
 #include "protocol/session/session.pb.h"
 
@@ -31,13 +30,11 @@ class StartQueue {
   bool Contains(uint64_t session_id) const {
     return entries_.contains(session_id);
   }
-  bool empty() const { return entries_.empty(); }
 
  private:
   absl::node_hash_map<uint64_t, Entry> entries_;  // By session id.
-  // By tenant. They include removed sessions.
-  absl::flat_hash_map<int64_t, std::deque<uint64_t>> session_ids_;
-  std::deque<int64_t> tenant_ids_;  // The keys of `session_ids_`, next first.
+  // By tenant. It includes removed sessions.
+  RoundRobinQueue<int64_t, uint64_t> session_ids_;
 };
 
 }  // namespace moeserve

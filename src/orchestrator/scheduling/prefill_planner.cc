@@ -67,6 +67,10 @@ constexpr double kBurstRefusalFraction = 0.02;
 constexpr int kMaxBurstRefusalCount = 20;
 // Admissions for which an overload outlasts a gateway's report of it.
 constexpr int kReportedOverloadAdmissionCount = 10;
+// Each launch and each admission reads every planned prompt. Above the first
+// count, a tenant and start reason get more only below an equal share of it.
+constexpr size_t kSharedEntryCount = 1024;
+constexpr size_t kMaxEntryCount = 1536;
 
 bool IsDeferrable(const SequenceRequest& request) {
   return request.is_tenant_flooding && !request.is_accepted();
@@ -105,11 +109,9 @@ TimePoint PrefillPlanner::ComputeDeadline(const SequenceRequest& request,
 
 void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
                                  bool should_redirect) {
-  queued_seconds_ += GetServiceSeconds(sequence->GetUnscheduledLoad());
-  const auto group = committed_groups_.find(sequence->request.group_id);
-  const bool can_expire =
-      !sequence->request.is_accepted() &&
-      (group == committed_groups_.end() || group->second.expired());
+  const double service_seconds = GetServiceSeconds(sequence->GetUnscheduledLoad());
+  queued_seconds_ += service_seconds;
+  const bool can_expire = !sequence->request.is_accepted() && !IsGroupCommitted(sequence->request.group_id);
   if (!can_expire) committed_position_count_ += sequence->tokens.size();
   // On one machine, this orchestrator sees all refusals itself.
   if (sequence->request.is_cluster_overloaded &&
@@ -124,8 +126,53 @@ void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
   }
   const bool has_wait_limit =
       IsOverloaded() && !sequence->request.is_tenant_flooding;
-  entries_.push_back({std::move(sequence), can_expire,
-                      can_expire && should_redirect, has_wait_limit});
+  Entry entry{.sequence = std::move(sequence),
+              .can_expire = can_expire,
+              .should_redirect = can_expire && should_redirect,
+              .has_wait_limit = has_wait_limit,
+              .service_seconds = service_seconds};
+  if (entry.should_redirect || (overflow_.empty() && entries_.size() < kSharedEntryCount)) {
+    return entries_.push_back(std::move(entry));
+  }
+  CountOverflow(entry, 1);
+  const OverflowKey key = GetOverflowKey(entry);
+  overflow_.PushBack(key, std::move(entry));
+}
+
+bool PrefillPlanner::IsGroupCommitted(uint64_t group_id) const {
+  const auto group = committed_groups_.find(group_id);
+  return group != committed_groups_.end() && !group->second.expired();
+}
+
+void PrefillPlanner::CountOverflow(const Entry& entry, int sign) {
+  overflow_sums_.queued_seconds += sign * entry.service_seconds;
+  if (entry.can_expire) return;
+  overflow_sums_.committed_seconds += sign * entry.service_seconds;
+  overflow_sums_.committed_position_count += sign * std::ssize(entry.sequence->tokens);
+}
+
+void PrefillPlanner::PromoteOverflow() {
+  if (overflow_.empty()) return;
+  absl::flat_hash_map<OverflowKey, int> entry_counts;
+  for (const Entry& entry : entries_) ++entry_counts[GetOverflowKey(entry)];
+  const int share_count = DivideRoundingUp(kSharedEntryCount, std::max(entry_counts.size(), overflow_.key_count()));
+  size_t skip_count = 0;
+  while (skip_count < overflow_.key_count() && entries_.size() < kMaxEntryCount) {
+    int& entry_count = entry_counts[overflow_.next_key()];
+    if (entries_.size() >= kSharedEntryCount && entry_count >= share_count) {
+      overflow_.SkipKey();
+      ++skip_count;
+      continue;
+    }
+    skip_count = 0;
+    Entry entry = overflow_.PopFront();
+    CountOverflow(entry, -1);
+    if (entry.sequence->is_stopped()) continue;
+    entry.can_expire &= !IsGroupCommitted(entry.sequence->request.group_id);
+    entries_.push_back(std::move(entry));
+    ++entry_count;
+  }
+  if (overflow_.empty()) overflow_sums_ = {};
 }
 
 void PrefillPlanner::RecordAdmission() {
@@ -199,8 +246,11 @@ void PrefillPlanner::UpdatePlan() {
     return sequence.state > Sequence::State::kPrefilling ||
            sequence.GetUnscheduledLoad().empty();
   });
-  queued_seconds_ = committed_seconds_ = runnable_seconds_ = 0;
-  committed_position_count_ = 0;
+  PromoteOverflow();
+  queued_seconds_ = overflow_sums_.queued_seconds;
+  committed_seconds_ = overflow_sums_.committed_seconds;
+  committed_position_count_ = overflow_sums_.committed_position_count;
+  runnable_seconds_ = 0;
   // An overload would favor long prompts if they could wait longer than this.
   const Duration max_wait_time =
       options_.first_token_limit - PredictPrefillTime(RowLoad::FromRange(0, 1));
@@ -393,14 +443,16 @@ std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(
 const PrefillPlanner::Entry* PrefillPlanner::SelectForFewestRefusals(
     const EntryList& candidates, TimePoint start_time) {
   EntryList schedule;
+  int expirable_count = 0;
   for (const Entry* entry : candidates) {
     schedule.push_back(entry);
-    while (start_time > entry->latest_start_time) {
+    expirable_count += entry->can_expire;
+    while (start_time > entry->latest_start_time && expirable_count > 0) {
       const Entry* longest =
           std::ranges::max(schedule, {}, [](const Entry* scheduled) {
             return std::pair(scheduled->can_expire, scheduled->launch_duration);
           });
-      if (!longest->can_expire) break;
+      --expirable_count;
       start_time -= longest->launch_duration;
       std::erase(schedule, longest);
       if (longest == entry) break;

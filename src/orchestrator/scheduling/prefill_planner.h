@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "base/latency_limits.h"
+#include "base/round_robin_queue.h"
 #include "orchestrator/admission/flood_detector.h"
 #include "orchestrator/scheduling/decode_planner.h"
 #include "protocol/session/overload_detector.h"
@@ -16,6 +17,7 @@ namespace moeserve {
 
 // Orders the prompts that have positions to launch. A request is admitted only
 // when its first chunk is launched, so no prediction of its wait can refuse it.
+// It plans a bounded number of them, and the others wait in an overflow queue.
 // Performs no I/O. The references must outlive it.
 class PrefillPlanner {
  public:
@@ -114,7 +116,16 @@ class PrefillPlanner {
     Duration launch_duration{};  // From its first cohort to the next prompt's.
   };
   using EntryList = std::vector<const Entry*>;
+  using OverflowKey = std::pair<TenantId, wire::StartReason>;
 
+  static OverflowKey GetOverflowKey(const Entry& entry) {
+    return {entry.sequence->request.tenant, entry.sequence->request.reason};
+  }
+  bool IsGroupCommitted(uint64_t group_id) const;
+  // `sign` is 1 for an entry that enters `overflow_`, and -1 for one that
+  // leaves.
+  void CountOverflow(const Entry& entry, int sign);
+  void PromoteOverflow();
   void UpdateWindow();
   // Returns by how much an overload advances the latest start time of `entry`.
   Duration GetOverloadMargin(const Entry& entry) const;
@@ -138,6 +149,13 @@ class PrefillPlanner {
   const DecodePlanner& decode_planner_;
   const SchedulerOptions& options_;
   std::vector<Entry> entries_;
+  RoundRobinQueue<OverflowKey, Entry> overflow_;
+  // Its parts of the sums below. They include sequences that have stopped.
+  struct OverflowSums {
+    double queued_seconds = 0;
+    double committed_seconds = 0;
+    int64_t committed_position_count = 0;
+  } overflow_sums_;
   // An admitted sequence of each committed group, by group id.
   absl::flat_hash_map<uint64_t, std::weak_ptr<Sequence>> committed_groups_;
   double queued_seconds_ = 0;

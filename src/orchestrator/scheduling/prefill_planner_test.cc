@@ -41,6 +41,30 @@ TEST_F(PrefillPlannerTest, ShortPromptOfBusiestTenantPassesLongOneIfBothFit) {
   EXPECT_EQ(SelectSequence(), short_prompt);
 }
 
+TEST_F(PrefillPlannerTest, SelectionReadsABoundedPartOfALongQueueAndServesAll) {
+  constexpr int kReplayCount = 3000;
+  for (int index = 0; index < kReplayCount; ++index)
+    AddPrompt({.tenant = index % 2, .reason = wire::START_REASON_RECOVERY}, 10);
+  EXPECT_EQ(prefill_planner_.committed_position_count(), 10 * kReplayCount);
+  const auto other_prompt = AddPrompt({.tenant = 2}, 10);
+  EXPECT_EQ(prefill_planner_.SelectSequence(
+                [&](const Sequence& sequence) { return &sequence == other_prompt.get(); }, {}, now_),
+            other_prompt);
+
+  for (int index = 0; index <= kReplayCount; ++index) {
+    int read_count = 0;
+    const auto sequence = prefill_planner_.SelectSequence(
+        [&](const Sequence& /*sequence*/) { return ++read_count > 0; }, {}, now_);
+    ASSERT_NE(sequence, nullptr);
+    ASSERT_LE(read_count, 1536);
+    sequence->TransitionTo(Sequence::State::kReleased);
+    prefill_planner_.UpdatePlan();
+  }
+
+  EXPECT_EQ(prefill_planner_.queued_seconds(), 0);
+  EXPECT_EQ(prefill_planner_.committed_position_count(), 0);
+}
+
 TEST_F(PrefillPlannerTest, FollowsDeadlinesInBurstAndFairSharesInOverload) {
   const auto short_prompt = AddPrompt({.tenant = 0}, 100);
   fair_queue_.RecordService(*short_prompt->account, 100);
