@@ -22,6 +22,8 @@ constexpr auto kMinLoadWait = std::chrono::milliseconds(100);
 constexpr auto kMinBlockingTime = std::chrono::milliseconds(300);
 // In a pass of 24 layers that exceeds kMaxTokenGap, some layer takes longer.
 constexpr auto kMinSlowLayerTime = std::chrono::milliseconds(20);
+// The mean number of segments of unanswered calls that one check reads, at most.
+constexpr int kMaxSegmentsPerCheck = 1024;
 
 }  // namespace
 
@@ -72,15 +74,10 @@ LayerPipeline::Activity LayerPipeline::GetActivity(Duration stall_time) const {
       ++activity.cohort_count;
       continue;
     }
-    for (const auto& segment : cohort->step->segments()) {
-      if (!segment) continue;
-      activity.load -= segment->GetLoad();
-      if (priority_ == Priority::kBackground &&
-          now - *cohort->call_time >= kMinBlockingTime) {
-        blocked_layers.emplace(segment->sequence.get(),
-                               cohort->step->layer() + 1);
-      }
-    }
+    activity.load -= cohort->pending_load;
+    if (now - *cohort->call_time < kMinBlockingTime) continue;
+    for (const Sequence* sequence : cohort->continued_sequences)
+      blocked_layers.emplace(sequence, cohort->step->layer() + 1);
   }
   if (blocked_layers.empty()) return activity;
   for (int layer = 0; layer < layers_.size(); ++layer) {
@@ -181,12 +178,24 @@ void LayerPipeline::FinishStep(const std::shared_ptr<Cohort>& cohort) {
     handlers_.on_pass_complete(segments, cohort->task_time);
   } else if (cohort->step->batch()->row_count > 0) {
     cohort->call_time = Clock::now();
+    cohort->pending_load = cohort->load;
+    if (priority_ == Priority::kBackground) UpdatePendingSegments(*cohort);
     cohort->is_row_complete.resize(cohort->batch->row_count);
     if (!TryOffload(cohort)) CallExperts(cohort);
   } else {
     ForwardCompleteSegments(cohort);
   }
   StartStep(layer);
+}
+
+void LayerPipeline::UpdatePendingSegments(Cohort& cohort) {
+  cohort.pending_load = {};
+  cohort.continued_sequences.clear();
+  for (const auto& segment : cohort.step->segments()) {
+    if (!segment) continue;
+    cohort.pending_load += segment->GetLoad();
+    if (!segment->samples_token) cohort.continued_sequences.push_back(segment->sequence.get());
+  }
 }
 
 // The result of an offload writes the next layer's keys and values, so it must
@@ -306,7 +315,11 @@ void LayerPipeline::ForwardCompleteSegments(
     ready.push_back(std::move(segment));
   }
   cohort->first_result_time.reset();
-  if (!has_pending_segment) std::erase(cohorts_, cohort);
+  if (has_pending_segment) {
+    UpdatePendingSegments(*cohort);
+  } else {
+    std::erase(cohorts_, cohort);
+  }
   StartStep(next_layer);
 }
 
@@ -350,17 +363,20 @@ void LayerPipeline::DropIfStopped(std::unique_ptr<Segment>& segment) {
 void LayerPipeline::CheckStragglers() {
   const TimePoint now = Clock::now();
   pause_meter_.RecordEvent(now);
+  const bool checks_all = skipped_check_count_ == 0;
+  int segment_count = 0;
   for (const auto& cohort : std::vector(cohorts_)) {
     if (!cohort->call_time || now - *cohort->call_time < kStragglerTimeout) {
       continue;
     }
-    if (cohort->first_result_time &&
-        now - *cohort->first_result_time < kStragglerTimeout) {
+    if (cohort->first_result_time ? now - *cohort->first_result_time < kStragglerTimeout : !checks_all) {
       continue;
     }
+    segment_count += std::ssize(cohort->step->segments());
     for (auto& segment : cohort->step->segments()) DropIfStopped(segment);
     ForwardCompleteSegments(cohort);
   }
+  skipped_check_count_ = checks_all ? segment_count / kMaxSegmentsPerCheck : skipped_check_count_ - 1;
   StartSteps();
   if (in_flight_load_.empty()) straggler_timer_.reset();
   handlers_.on_capacity_available();

@@ -91,6 +91,10 @@ class LayerPipeline {
     // Set once the step has run and its expert call is pending.
     std::optional<TimePoint> call_time;
     std::optional<TimePoint> first_result_time;
+    // Of the segments that wait for the call: their load, and the sequences
+    // that can have a later one.
+    RowLoad pending_load;
+    std::vector<const Sequence*> continued_sequences;
     std::vector<bool> is_row_complete;
     int complete_row_count = 0;
     bool is_offloaded = false;  // Also after the offload has failed.
@@ -108,6 +112,7 @@ class LayerPipeline {
   void StartStep(int layer);
   SegmentList TakeRunnableSegments(int layer);
   void FinishStep(const std::shared_ptr<Cohort>& cohort);
+  static void UpdatePendingSegments(Cohort& cohort);
   bool TryOffload(const std::shared_ptr<Cohort>& cohort);
   void CallExperts(const std::shared_ptr<Cohort>& cohort);
   void RecordLoadWait(Duration load_time);
@@ -132,6 +137,7 @@ class LayerPipeline {
   LayerOffload* offload_ = nullptr;
   int max_row_count_ = kMaxExpertBatchRowCount;
   int64_t launch_count_ = 0;
+  int skipped_check_count_ = 0;  // Until stopped sequences are searched again.
   RowLoad in_flight_load_;
   Duration load_wait_time_{};
   TimePoint load_wait_end_time_;
