@@ -11,6 +11,7 @@ while every resume still got 503. So they were decoded again, one by one.
 preemption, so its gateway replays them as prefill. The messages are unchanged. The same run now takes 0.1 s.
 
 **Rejected.** Keeping the whole session longer would hold KV memory for requests that have ended. Tokens in the spool would put output on the gateways' disks, and would not help when that machine is lost.
+Tokens in the spool's replica would not help if its orchestrator is lost too, as in the expected failure.
 
 **Two defects of that fix,** found by the gateway tester, a model. The kept tokens' admission reported no cached prefix, so the quota did not refund the replay's; it is now
 marked. And a session that had started as a replay lacked the earlier tokens; it now keeps them, unless they need logprobs

@@ -12,7 +12,8 @@ void StartQueue::Push(Entry entry) {
 
 std::optional<StartQueue::Entry> StartQueue::Pop() {
   while (!session_ids_.empty()) {
-    if (auto item = entries_.extract(session_ids_.PopFront())) return std::move(item.mapped());
+    if (auto item = entries_.extract(session_ids_.PopFront()))
+      return std::move(item.mapped());
   }
   return std::nullopt;
 }

@@ -22,7 +22,8 @@ constexpr auto kMinLoadWait = std::chrono::milliseconds(100);
 constexpr auto kMinBlockingTime = std::chrono::milliseconds(300);
 // In a pass of 24 layers that exceeds kMaxTokenGap, some layer takes longer.
 constexpr auto kMinSlowLayerTime = std::chrono::milliseconds(20);
-// The mean number of segments of unanswered calls that one check reads, at most.
+// The mean number of segments of unanswered calls that one check reads, at
+// most.
 constexpr int kMaxSegmentsPerCheck = 1024;
 
 }  // namespace
@@ -194,7 +195,8 @@ void LayerPipeline::UpdatePendingSegments(Cohort& cohort) {
   for (const auto& segment : cohort.step->segments()) {
     if (!segment) continue;
     cohort.pending_load += segment->GetLoad();
-    if (!segment->samples_token) cohort.continued_sequences.push_back(segment->sequence.get());
+    if (!segment->samples_token)
+      cohort.continued_sequences.push_back(segment->sequence.get());
   }
 }
 
@@ -369,14 +371,17 @@ void LayerPipeline::CheckStragglers() {
     if (!cohort->call_time || now - *cohort->call_time < kStragglerTimeout) {
       continue;
     }
-    if (cohort->first_result_time ? now - *cohort->first_result_time < kStragglerTimeout : !checks_all) {
+    if (cohort->first_result_time
+            ? now - *cohort->first_result_time < kStragglerTimeout
+            : !checks_all) {
       continue;
     }
     segment_count += std::ssize(cohort->step->segments());
     for (auto& segment : cohort->step->segments()) DropIfStopped(segment);
     ForwardCompleteSegments(cohort);
   }
-  skipped_check_count_ = checks_all ? segment_count / kMaxSegmentsPerCheck : skipped_check_count_ - 1;
+  skipped_check_count_ = checks_all ? segment_count / kMaxSegmentsPerCheck
+                                    : skipped_check_count_ - 1;
   StartSteps();
   if (in_flight_load_.empty()) straggler_timer_.reset();
   handlers_.on_capacity_available();

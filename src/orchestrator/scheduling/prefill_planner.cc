@@ -109,9 +109,11 @@ TimePoint PrefillPlanner::ComputeDeadline(const SequenceRequest& request,
 
 void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
                                  bool should_redirect) {
-  const double service_seconds = GetServiceSeconds(sequence->GetUnscheduledLoad());
+  const double service_seconds =
+      GetServiceSeconds(sequence->GetUnscheduledLoad());
   queued_seconds_ += service_seconds;
-  const bool can_expire = !sequence->request.is_accepted() && !IsGroupCommitted(sequence->request.group_id);
+  const bool can_expire = !sequence->request.is_accepted() &&
+                          !IsGroupCommitted(sequence->request.group_id);
   if (!can_expire) committed_position_count_ += sequence->tokens.size();
   // On one machine, this orchestrator sees all refusals itself.
   if (sequence->request.is_cluster_overloaded &&
@@ -131,7 +133,8 @@ void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
               .should_redirect = can_expire && should_redirect,
               .has_wait_limit = has_wait_limit,
               .service_seconds = service_seconds};
-  if (entry.should_redirect || (overflow_.empty() && entries_.size() < kSharedEntryCount)) {
+  if (entry.should_redirect ||
+      (overflow_.empty() && entries_.size() < kSharedEntryCount)) {
     return entries_.push_back(std::move(entry));
   }
   CountOverflow(entry, 1);
@@ -148,16 +151,19 @@ void PrefillPlanner::CountOverflow(const Entry& entry, int sign) {
   overflow_sums_.queued_seconds += sign * entry.service_seconds;
   if (entry.can_expire) return;
   overflow_sums_.committed_seconds += sign * entry.service_seconds;
-  overflow_sums_.committed_position_count += sign * std::ssize(entry.sequence->tokens);
+  overflow_sums_.committed_position_count +=
+      sign * std::ssize(entry.sequence->tokens);
 }
 
 void PrefillPlanner::PromoteOverflow() {
   if (overflow_.empty()) return;
   absl::flat_hash_map<OverflowKey, int> entry_counts;
   for (const Entry& entry : entries_) ++entry_counts[GetOverflowKey(entry)];
-  const int share_count = DivideRoundingUp(kSharedEntryCount, std::max(entry_counts.size(), overflow_.key_count()));
+  const int share_count = DivideRoundingUp(
+      kSharedEntryCount, std::max(entry_counts.size(), overflow_.key_count()));
   size_t skip_count = 0;
-  while (skip_count < overflow_.key_count() && entries_.size() < kMaxEntryCount) {
+  while (skip_count < overflow_.key_count() &&
+         entries_.size() < kMaxEntryCount) {
     int& entry_count = entry_counts[overflow_.next_key()];
     if (entries_.size() >= kSharedEntryCount && entry_count >= share_count) {
       overflow_.SkipKey();

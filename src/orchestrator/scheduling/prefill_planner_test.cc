@@ -48,13 +48,17 @@ TEST_F(PrefillPlannerTest, SelectionReadsABoundedPartOfALongQueueAndServesAll) {
   EXPECT_EQ(prefill_planner_.committed_position_count(), 10 * kReplayCount);
   const auto other_prompt = AddPrompt({.tenant = 2}, 10);
   EXPECT_EQ(prefill_planner_.SelectSequence(
-                [&](const Sequence& sequence) { return &sequence == other_prompt.get(); }, {}, now_),
+                [&](const Sequence& sequence) {
+                  return &sequence == other_prompt.get();
+                },
+                {}, now_),
             other_prompt);
 
   for (int index = 0; index <= kReplayCount; ++index) {
     int read_count = 0;
     const auto sequence = prefill_planner_.SelectSequence(
-        [&](const Sequence& /*sequence*/) { return ++read_count > 0; }, {}, now_);
+        [&](const Sequence& /*sequence*/) { return ++read_count > 0; }, {},
+        now_);
     ASSERT_NE(sequence, nullptr);
     ASSERT_LE(read_count, 1536);
     sequence->TransitionTo(Sequence::State::kReleased);
