@@ -3,6 +3,7 @@
 import pytest
 
 from harness.expectations import assert_error
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger import get_ledger
 from harness.load import NO_ADMISSION_LIMITS, kill_processes, wait_for_record
 from harness.program import wait_until
@@ -202,6 +203,20 @@ def test_reference_is_refused_once_a_spool_has_reported_later_tokens(slow_cluste
 
     assert_error(response, 400, "input[0].id")
     assert client.get_json(f"/v1/requests/{request_id}")["status"] == "running"
+
+
+@mark_known_issue("a spool has the number of delivered tokens, but not the tokens")
+def test_reference_resolves_after_a_spool_has_reported_later_tokens(slow_cluster):
+    client = slow_cluster.make_client()
+    stream = read_events(client.send_request("POST", PATH, LONG_STREAM_BODY))
+    request_id = next(stream)["response"]["id"]
+    get_ledger(slow_cluster).run_sql(
+        f"SELECT record_token_count(streams, 3000) FROM streams WHERE id = '{request_id}'")
+
+    response = client.request("POST", PATH, make_next_turn(request_id))
+
+    with check_known_issue():
+        assert response.status == 200
 
 
 def test_failed_stream_has_a_trailer_with_its_text(start_cluster):
