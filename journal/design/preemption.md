@@ -32,7 +32,7 @@ The tunnel's threads waited about 0.55 ms more for cores in each round trip. The
 
 1. **Preemption points.** The kernels call `TaskPool::YieldToUrgentTasks()`. It runs the pool's own decode tasks nested in the prefill task, and passes the core to the other role's. A mask in the core table returns the core to the interrupted task first.
 2. **`SCHED_IDLE` during prefill, [since removed](#why-sched_idle-was-removed).** The kernel treats such a core as idle when it places a thread that wakes, so the tunnel and the loops take cores in prefill, and not cores in decode.
-3. **The event loop borrows a core from prefill** too, and not only [a free one](wake-ups.md). It then runs 53% of the attention jobs and 75% of the expert jobs, instead of 27% and 43%, and needs no wake-up at their end.
+3. **The event loop borrows a core from prefill** too ([since removed](../bugs/serving/move-budget-causes-long-gaps.md#the-first-second-of-an-episode)), and not only [a free one](wake-ups.md). It then runs 53% of the attention jobs and 75% of the expert jobs, instead of 27% and 43%, and needs no wake-up at their end.
 
 On a cluster of eight-core Zen 4 VMs, the variants changed every 200 ms on all machines at once. One run, with 80,000 to 110,000 decode layers of 38 rows for each, and the equal expert tasks. Means in µs:
 

@@ -203,7 +203,7 @@ Each entry has its method and its worse runs.
 | [Adjacent KV pages; cohorts sorted by their pages; larger first tasks](orchestrator-cpu-time.md) | 11 to 12%, 5% and 2 to 4% of decode attention, inside one process. A noisier comparison with 400 tenants showed none for the first two |
 | [Fewer copies in prefill](orchestrator-cpu-time.md) | 9% of an orchestrator's prefill row |
 | [Decode preempts prefill](preemption.md) | 130 µs of a decode layer on VMs |
-| [The event loop borrows a core from prefill](preemption.md) | 57 µs of queues, and nothing measurable in a layer |
+| [The event loop borrows a core from prefill](preemption.md) | 57 µs of queues, and nothing measurable in a layer; removed |
 | [Prefill under `SCHED_IDLE`](preemption.md) | 143 µs of a layer; removed, since any job at nice 19 starved it |
 | [Shrinking expert tasks](expert-task-sizes.md) | 41 to 58 µs of a call's queue |
 | [A preferred core for each expert](expert-task-sizes.md) | 7 to 10% of decode time with one layer on a host, and none with 24 |

@@ -207,23 +207,11 @@ bool CoreArbiter::WaitForCore(int worker_index) {
   return has_waited;
 }
 
-void CoreArbiter::SetWorkerPriority(int worker_index, Priority priority) {
-  if (auto& task_priority = workers_[worker_index].core.task_priority;
-      task_priority.load() != priority) {
-    task_priority = priority;
-  }
-}
-
-bool CoreArbiter::IsPreempted(const Worker& worker) const {
-  return (worker.core.preempted_members &
-          GetMemberBit(table_->member_index())) != 0;
-}
-
 bool CoreArbiter::ShouldPreemptTask(int worker_index) const {
   if (should_poll_) return false;
   const Worker& worker = workers_[worker_index];
   return ready_times_.urgent.load() == TimePoint::min() ||
-         FindOtherUrgentMember(worker) || IsPreempted(worker);
+         FindOtherUrgentMember(worker);
 }
 
 void CoreArbiter::PassCoreToUrgentTask(int worker_index) {
@@ -237,13 +225,10 @@ void CoreArbiter::PassCoreToUrgentTask(int worker_index) {
             core.owner.compare_exchange_strong(owner, computing));
   };
   const CoreTable::MemberMask own_bit = GetMemberBit(table_->member_index());
-  if (const auto member_index = FindOtherUrgentMember(worker);
-      member_index && try_acquire_core()) {
-    core.preempted_members |= own_bit;
-    TransferCore(core, computing, *member_index);
-  } else if (!IsPreempted(worker)) {
-    return;
-  }
+  const std::optional<uint8_t> member_index = FindOtherUrgentMember(worker);
+  if (!member_index || !try_acquire_core()) return;
+  core.preempted_members |= own_bit;
+  TransferCore(core, computing, *member_index);
   const TimePoint deadline = Clock::now() + kOwnerTimeout;
   while (true) {
     const uint32_t wake_count = GetFutex(core, table_->member_index());
@@ -422,18 +407,11 @@ void CoreArbiter::BorrowCurrentCore() {
   ReturnBorrowedCore();
   const auto worker =
       std::ranges::find(workers_, sched_getcpu(), &Worker::core_index);
-  if (worker == workers_.end()) return;
-  CoreTable::Core& core = worker->core;
-  Owner owner = core.owner;
-  const bool is_preemption = owner.state == CoreState::kComputing &&
-                             core.task_priority == Priority::kBackground;
-  if ((owner != Owner{} && !is_preemption) ||
-      !core.owner.compare_exchange_strong(owner,
-                                          MakeOwner(CoreState::kBorrowed))) {
-    return;
+  if (Owner owner;
+      worker != workers_.end() && worker->core.owner.compare_exchange_strong(
+                                      owner, MakeOwner(CoreState::kBorrowed))) {
+    borrowed_worker_ = &*worker;
   }
-  borrowed_worker_ = &*worker;
-  if (is_preemption) core.preempted_members |= GetMemberBit(owner.member_index);
 }
 
 void CoreArbiter::ReturnBorrowedCore() {
@@ -444,10 +422,8 @@ void CoreArbiter::ReturnBorrowedCore() {
       !worker->core.owner.compare_exchange_strong(owner, {})) {
     return;
   }
-  const std::optional<uint8_t> member_index =
-      IsPreempted(*worker) ? table_->member_index()
-                           : ChooseMember(*worker, Clock::now());
-  if (member_index) TransferCore(worker->core, {}, *member_index);
+  if (const auto member_index = ChooseMember(*worker, Clock::now()))
+    TransferCore(worker->core, {}, *member_index);
 }
 
 bool CoreArbiter::IsOnBorrowedCore() const {

@@ -43,12 +43,8 @@ class CoreArbiter {
   // pool is stopping. Returns whether it had to wait.
   bool WaitForCore(int worker_index);
 
-  // Call it when the worker starts or continues a task. An event loop may
-  // borrow the core from a background task.
-  void SetWorkerPriority(int worker_index, Priority priority);
-
   // Returns whether a pool on the worker's core has an urgent task that no
-  // thread has claimed, or an event loop has taken the core from the worker.
+  // thread has claimed.
   // Always false in a pool that polls: on one machine, preemption costs 3 to 6%
   // of the throughput. See journal/design/preemption.md.
   bool ShouldPreemptTask(int worker_index) const;
@@ -70,9 +66,8 @@ class CoreArbiter {
   void ReleaseEventLoopCore();
 
   // In a pinned pool that does not poll, an event loop that submits an urgent
-  // job borrows its current core, if that is free or in a background task, and
-  // runs tasks in place of its worker. The other three methods do nothing
-  // except on the thread `id`.
+  // job on a free core borrows that core, and runs tasks in place of its
+  // worker. The other three methods do nothing except on the thread `id`.
   void SetEventLoopThread(std::thread::id id) { event_loop_thread_ = id; }
   void BorrowCurrentCore();
   void ReturnBorrowedCore();
@@ -106,7 +101,6 @@ class CoreArbiter {
     return std::this_thread::get_id() == event_loop_thread_;
   }
   CoreTable::MemberMask GetOtherMembers(const Worker& worker) const;
-  bool IsPreempted(const Worker& worker) const;
   void PublishReadyTimes();
   // Returns the member that should run a task on the worker's core, if any.
   std::optional<uint8_t> ChooseMember(const Worker& worker,

@@ -47,10 +47,8 @@ class CoreTable {
         wake_counts;
     std::atomic<MemberMask> members;  // Those with a worker on the core.
     std::atomic<Duration> poll_budget;
-    // Those whose worker has lost the core in a background task.
+    // Those whose worker has passed the core on in a background task.
     std::atomic<MemberMask> preempted_members;
-    // Of the task that a worker last started or continued.
-    std::atomic<Priority> task_priority;
   };
 
   struct alignas(64) Member {

@@ -87,7 +87,7 @@ TEST_F(BorrowedCoreTest, EventLoopRunsUrgentJobAndThenReturnsCore) {
   EXPECT_FALSE(pool_.arbiter().IsOnBorrowedCore());
 }
 
-TEST_F(BorrowedCoreTest, EventLoopBorrowsCoreOnlyFromBackgroundTask) {
+TEST_F(BorrowedCoreTest, EventLoopBorrowsNoCoreFromATask) {
   for (const Priority priority : kPriorities) {
     std::promise<void> started;
     std::promise<void> released;
@@ -102,8 +102,7 @@ TEST_F(BorrowedCoreTest, EventLoopBorrowsCoreOnlyFromBackgroundTask) {
 
     pool_.arbiter().BorrowCurrentCore();
 
-    EXPECT_EQ(pool_.arbiter().IsOnBorrowedCore(),
-              priority == Priority::kBackground);
+    EXPECT_FALSE(pool_.arbiter().IsOnBorrowedCore());
     released.set_value();
     pool_.arbiter().ReturnBorrowedCore();
   }

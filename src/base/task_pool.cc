@@ -253,7 +253,6 @@ void TaskPool::YieldToUrgentTasks() {
   while (task.pool.TryRunTask(Priority::kUrgent, /*may_block=*/true)) {
   }
   const TimePoint now = Clock::now();
-  arbiter.SetWorkerPriority(current_worker_index, task.priority);
   if (progress != nullptr) progress->resume_time = now;
   task.wait_time += now - start_time;
 }
@@ -399,8 +398,6 @@ void TaskPool::RunTask(QueuedJob& job, int task_index, bool is_repeated) {
       is_repeated, repeat_overdue_task};
   RunningTask* const outer_task = std::exchange(running_task, &task);
   const TimePoint start_time = Clock::now();
-  if (worker_pool == this)
-    arbiter_->SetWorkerPriority(current_worker_index, task.priority);
   job.job.run_task(task_index);
   running_task = outer_task;
   if (task.is_discarded) {

@@ -3,7 +3,7 @@
 **Found by** comparisons with 0.8.0 [on twenty VMs](../../design/full-size.md#against-080): 44 to 560 gaps over 500 ms in each of five runs, against 0 to 3, and more replays near capacity.
 
 **Evidence.** Nearly all those gaps had the cause `network` on the stream's own orchestrator. In the worst run they continued for 35 s of one starvation, so streams were not leaving. That run had 888 moves with pages and 426 urgent ones; 0.8.0 had 213 and 621.
-The first pass after an abrupt starvation did not differ (395, 481 and 522 ms, against 432, 493 and 499), which speaks against preemption as the cause. One burst of 192 gaps was a pause of a whole VM.
+The first pass after an abrupt starvation did not differ (395, 481 and 522 ms, against 432, 493 and 499) in that cluster. One burst of 192 gaps was a pause of a whole VM.
 
 **Causes.**
 
@@ -32,3 +32,11 @@ The last row fails `StreamsLeaveAWorseningOrchestratorBeforeALongGap` for one se
 **Cost.** The budget did save replays in mild episodes: 7% of the prefill there. But a gateway cannot know which episode will worsen. As in 0.8.0, only the targets' spare capacity bounds replays.
 
 **Tests.** `RoutingSeedTest.StreamsLeaveEachOfSeveralWorseningOrchestrators`, which has 160 to 213 long gaps with the budget; `StreamLeavesStarvedOrchestratorForOneThatIsSlightlyLate`.
+
+## The first second of an episode
+
+Twenty Zen 4 VMs then ran three pairs at 150 requests/s, with four episodes each. 97.9, 78.2 and 89.0% of the requests were good, against 83.2, 70.9 and 85.7% with 0.8.0. But there were still 0, 110 and 53 long gaps, against 1, 0 and 1.
+The 53 were in the first second of two episodes, with the cause `network`. No move can be in time for those, so the starved pass itself was longer.
+
+The suspect is the event loop that [borrowed its core from prefill](../../design/preemption.md). On a starved worker all cores are in prefill, so the loop always computed, and replies waited in its socket whenever it lost that core. That wait counts as `network`.
+The borrowing had no measurable gain for a layer, so it is removed; it had shortened the queues by 57 µs. This cause is inferred from the code. The simulation does not model it.
