@@ -36,6 +36,9 @@ That is below the 300 ms after which a call is relayed, so no peer gets a copy. 
 With commits of 300 ms, a relayed copy met the lock of its own original, and its reply discarded the original's success: `[DONE]` took up to 27 s (a tester of the fix, a model).
 So a reply that reports a lock counts only once the other path has ended (`RelayedCopyThatMeetsTheLockOfItsOriginalRepeatsNothing`).
 
+With commits of 700 ms, an owner's checkpoints held its row almost without a gap, and half of the resumes never got it (the same tester). So the timeout is three times that of the last
+transaction, from 100 ms to 2 s, and a remembered lock is awaited again once that has doubled (`LockTimeoutGrowsWithTheTimeOfACommit`).
+
 A gateway of 0.8.0 would take a skipped settlement for a committed one. So a call says whether its sender reads `locked_indices`, and otherwise fails as a whole.
 
 ## Deadlines

@@ -13,8 +13,9 @@
 namespace moeserve {
 
 // Keeps a request whose rows another session has locked from blocking the other
-// requests of its batch. It costs nothing until a statement has waited 100 ms
-// for a lock. Use it on one thread. See journal/design/ledger-connections.md.
+// requests of its batch. It costs nothing until a statement has waited for a
+// lock for 100 ms, or three slow commits. Use it on one thread. See
+// journal/design/ledger-connections.md.
 class RowLockFilter {
  public:
   // Gets the ascending indices of the items to write, of which there is at
@@ -35,6 +36,8 @@ class RowLockFilter {
   // They are checked before a statement, which thus waits only for a new lock.
   absl::flat_hash_set<std::string> locked_ids_;
   TimePoint last_lock_time_;
+  Duration expired_timeout_{};  // The longest wait that found `locked_ids_`.
+  Duration transaction_duration_{};  // Of the last one that succeeded.
 };
 
 }  // namespace moeserve

@@ -83,7 +83,7 @@ TEST_F(RowLockTest, ResumeOfALockedRequestFailsAlone) {
   EXPECT_TRUE(RunUntil([&] { return !gateway.ledger->HasPendingWrites(); }));
 }
 
-TEST_F(RowLockTest, StatementWaitsOnlyOnceForALock) {
+TEST_F(RowLockTest, StatementsDoNotKeepWaitingForAKnownLock) {
   Gateway& gateway = AddGateway();
   const std::vector ownerships = {Accept(gateway), Accept(gateway)};
   const std::vector<absl::string_view> ids = {ownerships[0].request_id,
@@ -102,7 +102,7 @@ TEST_F(RowLockTest, StatementWaitsOnlyOnceForALock) {
         .status();
   };
 
-  for (int round = 0; round < 2; ++round) {
+  for (int round = 0; round < 20; ++round) {
     EXPECT_THAT(filter.RunUnlockedItems(connection, ids, lock_rows).value(),
                 ElementsAre(0));
   }
@@ -110,7 +110,33 @@ TEST_F(RowLockTest, StatementWaitsOnlyOnceForALock) {
   EXPECT_THAT(filter.RunUnlockedItems(connection, ids, lock_rows).value(),
               ElementsAre());
 
-  EXPECT_THAT(item_counts, ElementsAre(2, 1, 1, 2));
+  // The timeout can double four times, if commits are slow.
+  EXPECT_LE(std::ranges::count(item_counts, 2), 1 + 4 + 1);
+}
+
+TEST_F(RowLockTest, LockTimeoutGrowsWithTheTimeOfACommit) {
+  const Ownership ownership = Accept(AddGateway());
+  OpenTransaction(options_.url, R"(
+    CREATE OR REPLACE FUNCTION require_replication() RETURNS void
+      LANGUAGE sql AS 'SELECT pg_sleep(0.5)')")
+      .Commit();
+  const OpenTransaction lock = LockRow(ownership);
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  const std::vector<absl::string_view> ids = {ownership.request_id};
+  std::vector<int64_t> timeouts_ms;
+
+  ASSERT_OK(RowLockFilter().RunUnlockedItems(connection, ids, [&](auto) {
+    timeouts_ms.push_back(
+        connection
+            .Execute("SELECT setting::bigint FROM pg_settings WHERE name = "
+                     "'lock_timeout'")
+            .value()
+            .GetRow(0)
+            .ReadInteger());
+    return postgres::MakeLockTimeoutError();
+  }));
+
+  EXPECT_THAT(timeouts_ms, ElementsAre(100, testing::Ge(1500)));
 }
 
 TEST_F(RowLockTest, ReplyNamesTheLockedItemsAndTheirDeliveries) {
