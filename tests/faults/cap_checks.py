@@ -19,6 +19,12 @@ def count_largest_delivery(request):
                 for row in request.rows], default=0)
 
 
+def check_statuses(request):
+    for response in request.attempts:
+        if response.status not in (None, *stream_checks.EXPECTED_STATUSES[response.kind]):
+            yield "unexpected_status", f"got {response.status}: {response.content}"
+
+
 def may_lack_grant(request, fault_log):
     """Whether a lost spool has kept the reservation for which the request was last refused."""
     return request.may_reach_cap and any(
@@ -28,7 +34,7 @@ def may_lack_grant(request, fault_log):
 
 def check_progress(request, fault_log, bounds):
     """The rules that need no reference tokens. `bounds` is None without the time rules."""
-    yield from stream_checks.check_statuses(request)
+    yield from check_statuses(request)
     yield from stream_checks.check_interrupted_endings(request, fault_log)
     if not may_lack_grant(request, fault_log):
         yield from stream_checks.check_completion(request)
