@@ -25,6 +25,8 @@ One request at a time, at a tenth of the size and at the limit of the field or o
 | Empty messages; content parts; 20,000 calls and their results | `tiny` | 3; 4; 6 | 34; 24; 50, with 400 | <1 | 79 | |
 | 2 MB of `metadata`; 110,000 null fields | `tiny` | 6; 3 | 41; 24 | <1 | 91 | |
 
+A reread of 32 choices with 16 long stop strings took 17 ms at 400 tokens each, with 4 ms on the loop. At 4,000 tokens, neither it nor a resume at the end was measured: generating them exceeded the time for this check.
+
 Ten times the input took at most 19 times as long, for one run of spaces. The three rows in bold miss the target of 10 ms; the cause of the first was not traced.
 
 ## Ten times the reported load

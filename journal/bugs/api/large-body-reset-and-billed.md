@@ -26,9 +26,11 @@ It still paused the event loop for most of a second at 237 MB, and 8 MiB of inco
 
 | Script, on three shared cores | 0.8.0 | Now |
 |---|---|---|
+| One body of 288 MB on Granite | Reset and billed | It arrives |
 | Two bodies of 228 MB | Another tenant waits 1.2 to 1.7 s; 1,120 MiB; one is reset and billed | 0.02 s; 31 MiB; both arrive |
 | Eight of 237 MB | A gap of 3.2 s; 2.7 GiB; all are reset and billed | 0.08 s; 40 MiB; six arrive, and two get an unbilled 429 for [CPU time](unpaid-work-evades-cpu-limit.md) |
 
-**Cost.** A body of over 7 kB is formatted twice, on the event loop: about 2 s of CPU time for 237 MB, and 1.4 s as a stream. Its first byte waits for the first pass.
+**Cost.** A body of over 7 kB is formatted twice, on the event loop: about 1.2 s of CPU time for 237 MB, and 0.7 s as a stream. Its first byte waits for the first pass.
+An ordinary token's event takes 0.25 µs to format. The cost on `peak` was not measured.
 
 **Tests.** `test_large_responses.py`, `LargeResponseTest`, `LazyTextTest`, `ResponseFormatterTest.BodyAndOffsetsDoNotDependOnThePieceSize` and `HttpServerTest.DropsSmallerRequestBeforeThePieceOfAResponse`.
