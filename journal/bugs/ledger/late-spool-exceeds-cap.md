@@ -18,6 +18,8 @@ the cap, so it was not kept. `/v1/usage` without a period also includes the next
 **Fix.** Both rows are now adjustments, which keep the request's creation time. The restore compares bills by that time, so it sees the bill once, and needs no new rule.
 The excess is computed once for each tenant of a batch, under the lock of its budget, in `replay_deliveries` and for a gateway that reports late itself.
 
+**A regression.** A tester, a model, showed that the moved calls still counted against this month, so a higher cap did not help. Both sums now leave them out.
+
 **Cost.** The next month starts with those calls spent, and `/v1/usage` without a period includes them at once.
 
 **What remains.** Only usage of a final period can move. So a cut-off gateway whose grants a copy of its spool has released can still exceed the cap, and so can

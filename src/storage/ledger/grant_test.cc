@@ -501,6 +501,11 @@ TEST_F(GrantTest, LateReportPostsOnlyItsExcessToTheNextMonth) {
               cap_);
     EXPECT_EQ(ReadUsage(*connection_, tenant_id_, {})->expert_calls,
               CountCalls(150) + 2 * CountCalls(40));
+    EXPECT_EQ(ReadCommittedCalls(), cap_);
+    for (const int64_t cap : {cap_ + 1, cap_}) {
+      SetCap(cap);
+      EXPECT_EQ(ReadTenant(*connection_, "a")->is_cap_reached, cap == cap_);
+    }
     ASSERT_OK(connection_->Execute("SELECT roll_up_usage()"));
   }
 }

@@ -29,9 +29,8 @@ constexpr const char* kImportPlanQuery = R"(
          coalesce(new_weight, weight, $9), coalesce(new_suspension, is_suspended),
          coalesce(new_cap, monthly_expert_calls, $10),
          CASE WHEN id IS NULL OR new_cap < 0 THEN new_cap = 0
-              WHEN new_cap <> monthly_expert_calls THEN new_cap <= (
-                SELECT coalesce(expert_call_sum, 0)
-                FROM get_usage(id, get_month_start(), 1::bigint << 62))
+              WHEN new_cap <> monthly_expert_calls
+                THEN new_cap <= count_monthly_calls(id)
               ELSE is_cap_reached END,
          deleted_at IS NOT NULL AND new_suspension IS NOT false,
          CASE WHEN id IS NULL THEN (

@@ -16,7 +16,8 @@ RETURNS integer LANGUAGE sql IMMUTABLE RETURN greatest(
   request.billed_tokens, request.reported_tokens, 0);
 
 -- Returns a row for each of the tenants, for the month from `month_start`. The
--- current month includes later ones, where a gateway's fast clock posts usage.
+-- current month includes later ones, where a gateway's fast clock posts usage, but not
+-- what defer_excess_calls() has moved there.
 --
 -- `delivered_calls` is the usage plus the checkpoints that would be posted there.
 -- `committed_calls` adds what is reserved. In the current month, it also has all
@@ -29,6 +30,7 @@ RETURNS TABLE (tenant bigint, delivered_calls bigint, committed_calls bigint,
 #variable_conflict use_variable
 DECLARE
   current_start bigint := get_month_start();
+  next_start bigint := get_month_bound(current_start, 1);
   is_current boolean := month_start >= current_start;
   month_end bigint := CASE WHEN is_current THEN 1::bigint << 62
                            ELSE get_month_bound(month_start, 1) END;
@@ -50,6 +52,12 @@ BEGIN
       SELECT id, start_time, expert_calls, expert_calls, false
       FROM unnest(tenant_ids) AS id, LATERAL (
         SELECT * FROM posted_usage_deltas WHERE tenant_id = id OFFSET 0) AS deltas
+      WHERE start_time < next_start OR start_time = created_time
+      UNION ALL
+      SELECT id, next_start, -expert_calls, -expert_calls, false
+      FROM unnest(tenant_ids) AS id, LATERAL (
+        SELECT expert_calls FROM usage_adjustments
+        WHERE tenant_id = id AND start_time >= next_start AND is_current OFFSET 0) AS deferred
       UNION ALL
       SELECT id, allowed.month_start, 0, call_count, false FROM horizons, LATERAL (
         SELECT * FROM allowances
@@ -80,6 +88,16 @@ BEGIN
     LATERAL (SELECT posting_time >= month_start AND posting_time < month_end)
       AS filters (is_in_month)
     GROUP BY tenant_id;
+END $$;
+
+-- Returns the billed calls that count against this month's cap, as in sum_spending().
+CREATE OR REPLACE FUNCTION count_monthly_calls(tenant bigint)
+RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT CASE WHEN expert_call_sum IS NULL THEN 0
+                      ELSE expert_call_sum - coalesce(get_adjustment_calls(
+                        tenant, get_month_bound(get_month_start(), 1), 1::bigint << 62), 0) END
+          FROM get_usage(tenant, get_month_start(), 1::bigint << 62));
 END $$;
 
 -- Posts the further usage of the tenant's past months to the current one.

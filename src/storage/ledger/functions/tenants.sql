@@ -69,9 +69,7 @@ BEGIN
   IF NEW.monthly_expert_calls < 0 THEN
     NEW.is_cap_reached := false;
   ELSIF NEW.monthly_expert_calls IS DISTINCT FROM OLD.monthly_expert_calls THEN
-    NEW.is_cap_reached := NEW.monthly_expert_calls <= (
-      SELECT coalesce(expert_call_sum, 0)
-      FROM get_usage(NEW.id, get_month_start(), 1::bigint << 62));
+    NEW.is_cap_reached := NEW.monthly_expert_calls <= count_monthly_calls(NEW.id);
   END IF;
   IF NOT NEW.is_suspended THEN NEW.deleted_at := NULL; END IF;
   IF TG_OP = 'UPDATE' THEN
