@@ -31,7 +31,7 @@ scan from there meets none of the older dead rows. It never passes the oldest ru
 
 | Work | Grows with |
 |---|---|
-| The sum of a capped tenant without an allowance, and a usage query | That tenant's running requests and its own deltas that are not rolled up. Under a snapshot, also its grants since its oldest running one |
+| The sum of a capped tenant without an allowance, and a usage query | That tenant's running requests and its own deltas that are not rolled up; past 10,000 of those, only a renewal sums. Under a snapshot, also its grants since its oldest running one |
 | Reading a row that maintenance rewrites, such as `payload_totals` | The age of a snapshot, by about two versions a second |
 | The scans of `streams` and `grants` by maintenance and for orphans | The row versions that a snapshot keeps. No client waits for them, but they use the primary's CPU and buffers |
 | Any lookup of `requests` by id, if that table was vacuumed while empty | Its rows, until the next `ANALYZE`: the plan can use the listing's index. Seen once, and not fixed |

@@ -161,6 +161,20 @@ TEST_F(GrantTest, LockedBudgetGrantsNothingInsteadOfWaiting) {
   EXPECT_EQ(Renew(*claim.ownership, {0, 1, 1}).token_count(), 1);
 }
 
+TEST_F(GrantTest, AcceptLeavesTheSumOfABacklogToARenewal) {
+  SetCap(kAmpleCap);
+  ASSERT_OK(connection_->Execute(
+      "INSERT INTO usage_deltas SELECT id, get_month_start(), 1, 0, 0, 0, 1 "
+      "FROM tenants, generate_series(0, 10000)"));
+
+  const Claim claim = AcceptOne();
+
+  EXPECT_EQ(claim.grant, Grant{0});
+  EXPECT_EQ(Renew(claim.ownership.value(), {0, 1, kMaxTokens}).token_count(),
+            kMaxTokens);
+  EXPECT_EQ(AcceptOne().grant, Grant{kMaxTokens});
+}
+
 TEST_F(GrantTest, LargeTenantNearItsCapIsDeniedWithoutTheLockAndRenewsRarely) {
   constexpr int kRunningCount = 1001;
   SetCap(kAmpleCap);

@@ -117,8 +117,6 @@ END $$;
 -- the check that follows their roll-up.
 CREATE OR REPLACE FUNCTION list_tenants_near_cap(tenant_ids bigint[], period_start bigint)
 RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  delta_horizon bigint := get_scan_horizon('usage_deltas');
 BEGIN
   RETURN ARRAY(
     SELECT id FROM (
@@ -134,8 +132,7 @@ BEGIN
              SELECT sum(expert_calls) FROM usage_rollups WHERE tenant_id = tenants.id
                AND span_seconds = 86400 AND start_time >= period_start))
       OFFSET 0) AS near
-    WHERE (SELECT true FROM usage_deltas WHERE tenant_id = id AND transaction_id >= delta_horizon
-           OFFSET 1000 LIMIT 1) IS NULL);
+    WHERE NOT has_usage_backlog(id, 1000));
 END $$;
 
 -- Compares the caps of the tenants with the deliveries of this month and, until it is

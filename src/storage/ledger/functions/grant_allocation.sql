@@ -138,6 +138,8 @@ RETURNS TABLE (tenant_items grant_request[], denial text) LANGUAGE plpgsql AS $$
 DECLARE
   batch record;
   item grant_request;
+  -- That can take a second, so it is left to renewals, and to one tenant of each call.
+  can_sum_backlog boolean := NOT is_accept;
   reached_ids bigint[];
   reached_caps bigint[];
 BEGIN
@@ -165,6 +167,10 @@ BEGIN
       denial := 'cap_reserved';
       RETURN NEXT;
     ELSIF pg_try_advisory_xact_lock(get_budget_lock_key(batch.tenant_id)) THEN
+      IF has_usage_backlog(batch.tenant_id, 10000) THEN
+        CONTINUE WHEN NOT can_sum_backlog;
+        can_sum_backlog := false;
+      END IF;
       tenant_items := batch.items;
       denial := allocate_budget(batch.tenant_id, batch.items, batch.request_calls);
       IF denial IS NOT NULL THEN RETURN NEXT; END IF;

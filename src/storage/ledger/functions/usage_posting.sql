@@ -22,6 +22,16 @@ CREATE OR REPLACE VIEW posted_usage_deltas AS
         GROUP BY 1, 2, 3) AS sums,
        get_posting_time(tenant_id, start_time, recorded_time);
 
+-- Returns true if more than `row_count` of the tenant's deltas are not rolled up.
+CREATE OR REPLACE FUNCTION has_usage_backlog(tenant bigint, row_count integer)
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT count(*) > row_count FROM (
+    SELECT FROM usage_deltas
+    WHERE tenant_id = tenant AND transaction_id >= (SELECT get_scan_horizon('usage_deltas'))
+    LIMIT row_count + 1) AS deltas);
+END $$;
+
 -- Posts the oldest `row_limit` deltas, or with NULL all, and returns their number.
 CREATE OR REPLACE FUNCTION roll_up_usage(row_limit integer DEFAULT NULL)
 RETURNS integer LANGUAGE plpgsql AS $$
