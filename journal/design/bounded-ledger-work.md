@@ -38,17 +38,20 @@ scan from there meets none of the older dead rows. It never passes the oldest ru
 
 ## Measurements
 
-Single runs of `tools/ledger_soak.py` at 1,650 requests/s, shortened, with both servers and the load on seven cores of a busy VM, and `max_wal_size` at 1.5 GB. Every bill was exact in each.
+Single runs of `tools/ledger_soak.py` at 1,650 requests/s, shortened, with both servers and the load on seven cores of a busy VM, and `max_wal_size` at 1.5 GB. Every bill was exact in those that ended.
 
 | Case | Load average | Accept p99 / worst, ms | Errors | Caught up after | Passed |
 |---|---|---|---|---|---|
 | `month-end`, 120 s, while each gateway still copied all keys for each batch | 130 to 160 | 8,530 / 12,607 | 10,169 | 46 s | No |
 | `month-end`, 120 s | 45 | 279 / 676 | 0 | 16 s | Yes |
 | `snapshot` of 200 s, in 260 s | 45 to 200 | 8,227 / 11,395 | 7,880 | 17 s | **No** |
+| `backlog`, stopped after 140 s, while accepts still summed backlogs | Over 100 | 2,000 to 7,800 in its intervals | 29,322, in the first 40 s | Half of it | **No** |
 
 - The first run also had a p99 of 1.8 s before the month's end, so the two do not show what sharing the keys gains.
 - Under the snapshot, checkpoints grew `streams` from 0.2 to 4 GB, beyond the buffers, and the primary had no idle CPU after 50 s. Of the index entries read, 31 million were lookups of streams,
   22 million the search for orphans, 14 million maintenance's scans by `ended_at`, and 40 million old versions of rollups, totals and allowances. Those of `usage_deltas` were under 0.6 million.
   Idle cores may suffice. Otherwise, the search for orphans should slow down with its cost, and checkpoints need a log instead of updates.
+- Behind the backlog, each batch of accepts summed several tenants' deltas, timed out, and lost the allowances that would have ended that. Now a renewal sums one such tenant.
+- `base` and `peak` have not run on this design.
 - The second run found a plan that read all grants for each tenant, because the table had been vacuumed while empty (`PlanFromEmptyTablesReadsNoGrantOfOtherTenants`).
 - Summing 500,000 deltas of one tenant took 2.6 s, and 0.2 s once they were grouped before their posting time was computed.
