@@ -24,7 +24,12 @@ absl::Status CheckTablesCanBeOpened(const MemberConfig& config) {
     std::error_code error;
     for (fs::recursive_directory_iterator entry(root, error), end;
          !error && entry != end; entry.increment(error)) {
-      if (access(entry->path().c_str(), R_OK | W_OK) != 0 && errno != ENOENT) {
+      // Databases and tables have numbers. Another file may be an operator's.
+      if (entry->path().filename().string().find_first_not_of("0123456789.") !=
+          std::string::npos) {
+        entry.disable_recursion_pending();
+      } else if (access(entry->path().c_str(), R_OK | W_OK) != 0 &&
+                 errno != ENOENT) {
         return absl::ErrnoToStatus(errno, entry->path().string());
       }
     }

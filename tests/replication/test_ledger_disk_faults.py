@@ -46,7 +46,7 @@ def test_a_running_primary_that_cannot_open_its_tables_is_replaced():
     with run_loaded_ledger() as (ledger, load):
         primary = ledger.wait_for_primary()
 
-        primary.run("chmod", "0", f"{DATA_DIRECTORY}/base")
+        primary.run("sh", "-c", f"chmod 0 {DATA_DIRECTORY}/base/*")
 
         wait_for_successor(ledger, primary)
         load.wait_for_progress()

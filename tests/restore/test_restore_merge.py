@@ -349,7 +349,7 @@ def test_a_newer_dump_settles_a_request_that_runs_in_an_older_one(
     stream.close()
     wait_for_record(client, stream.request_id, "failed")
     get_ledger(cluster).run_command("backup", tmp_path / "newer")
-    ledger = create_ledger()
+    ledger = create_ledger("new")
 
     for name in ("older", "newer"):
         ledger.run_command("restore", tmp_path / name, "--unverified-keys=keep")
