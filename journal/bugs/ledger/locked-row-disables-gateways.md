@@ -8,6 +8,7 @@
 
 **Fix.** [Renewals have their own connection, and batches skip locked requests](../../design/ledger-connections.md). That covers checkpoints, settlements, grant renewals, takeovers, cancels, undos,
 spool replays and restarts of resume windows. Only the calls for the locked request wait, and get 503 after the ledger timeout.
+In the same run, all gateways now stay healthy, and the other tenant's slowest request takes 0.11 s.
 
 **Tests.** `RowLockTest`, and `LookupTest.TimeoutOfACallIncludesItsTimeInTheQueue`. `OwnCallWaitsBehindAtMostOneRelayedCall` made its calls slow with row locks, and now uses a trigger.
 
