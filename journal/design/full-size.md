@@ -283,3 +283,5 @@ and 600 streams of each matched the reference. The new build was c7cc27e8 with f
 
 The new build was better in each pair, but the runs drift by more than that. **The answer is no:** two of its runs still had long gaps. The 53 came in the first second of two episodes, before any move can help,
 and the 110 in one second without an episode of mine. So the budget explained the recurring gaps, and something else makes the first pass after a starvation slower. Load hosts were starved for up to 76 s in all runs but the second.
+
+Question 14: do those gaps end once event loops no longer borrow a core from prefill (0cadbffc)? The same runs answer it.

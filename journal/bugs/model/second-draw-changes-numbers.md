@@ -7,8 +7,10 @@
 **Cause.** After a masked token, the [second draw](masked-model-drifts.md) removed all whitespace and all digits. Granite has no token for a space with a digit, so every positive number starts with the
 token for a space. And a separator that the model copies is no wish to end the number. The test on Granite compared only answers that are valid without the constraint, which never reach a second draw.
 
-**Fix.** One space stays if the masked token began with one and a number may start. Digits stay after `-` and `_`. After a comma nothing is removed, since it may separate thousands or start a member.
-Digits alone had turned 2010 into 20100000, so the line feed must compete with them. Of 14 tasks with a comma after or inside an integer, all are right, as with 0.8.0; before, 12 were.
+**Fix.** One space stays if the masked token began with one and a number may start. Digits stay after `-` and `_`. After a comma outside arrays and objects nothing is removed, since it can only separate thousands.
+Of 14 tasks with a comma after or inside an integer, all are right, as with 0.8.0; before, 12 were.
+
+**Failed attempt.** At first nothing was removed after any comma. A tester of that fix, a model, showed that the last number of an array with `maxItems` then grew: 100 became 100.61, in 14 of 24 tasks.
 
 **Still open.** After a masked point, the digits stay and whitespace does not. That makes 8.1 billion right, and turns the integer 21.5 degrees into 215. Keeping whitespace there had turned $12.50 into 12 cents.
 

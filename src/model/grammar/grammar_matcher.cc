@@ -183,8 +183,13 @@ void GrammarMatcher::RemoveFillerTokens(std::string_view masked_bytes,
     is_in_number = true;
     allows_fraction |= !HasOnlyIntegers(GetNode(branch.node).range());
   }
-  // The comma may separate thousands, or start a further member.
-  if (is_in_number && masked_bytes == ",") return;
+  // Outside arrays and objects, a comma can only separate thousands.
+  const TokenId end_token = grammar_->message().end_token();
+  if (is_in_number && masked_bytes == "," &&
+      end_token < index_.vocabulary_size() &&
+      (mask[end_token / 64] >> end_token % 64 & 1) != 0) {
+    return;
+  }
   const auto remove_tokens = [&](auto predicate) {
     TokenMask rest = mask;
     RemoveTokensIf(

@@ -217,11 +217,22 @@ TEST(GrammarMatcherTest, SecondDrawDoesNotPostponeTheDecision) {
   EXPECT_EQ(list_bytes(R"({"a":1.0)", '5'), ",");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":")", 'x'), " 1");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":3)", '}'), "123456789");
-  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", 'x'), "}");
-  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", ','),
-            "\t\n\r 0123456789Ee}");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", ','), "}");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '.'), "123456789}");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '-'), "0123456789}");
+}
+
+TEST(GrammarMatcherTest, SecondDrawKeepsDigitsAfterACommaOnlyAtTheTopLevel) {
+  const TokenIndex index(MakeTestVocabulary(0));
+  const auto allows_digit = [&](const char* schema,
+                                const std::vector<TokenId>& output) {
+    GrammarMatcher matcher(CompileTestSchema(schema).value(), index);
+    return IsTokenAllowed(
+        matcher.ComputeAllowedTokens(output).get_second_mask(','), '2');
+  };
+
+  EXPECT_TRUE(allows_digit(R"({"type": "integer"})", {'1'}));
+  EXPECT_FALSE(allows_digit(R"({"maxItems": 1})", {'[', '1'}));
 }
 
 TEST(GrammarMatcherTest, SecondDrawKeepsTheSpaceBeforeADigit) {
