@@ -11,8 +11,8 @@
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
+#include "base/round_robin_queue.h"
 #include "storage/postgres/commit_pacer.h"
-#include "storage/postgres/fair_queue.h"
 #include "storage/postgres/worker.h"
 
 namespace moeserve::postgres {
@@ -162,7 +162,7 @@ class Batcher {
   Worker& worker_;
   Statement statement_;
   CommitPacer pacer_;
-  FairQueue<Group> queue_;
+  RoundRobinQueue<int64_t, Group> queue_;
   size_t queued_item_count_ = 0;
   std::vector<Group> in_flight_;
   Group new_group_;  // Has items only while `is_group_open_`.
