@@ -21,6 +21,6 @@ Simulated, with 126 requests of ten small tenants:
 
 **Cost.** Such a request can be served late, or refused later than before. A first version waited past the deadline, which `EveryWaitEndsByItsDeadline` forbids; the table is of that version.
 
-**What remains.** Where round trips and two cores barely meet the gap limit, the flood's prefill makes a quarter of short streams miss their mean gap, as before.
+**What remains.** One run of the first case, on heavily loaded cores, still refused 7 of 56 small requests, against 13 to 21 before. Where round trips and two cores barely meet the gap limit, the flood's prefill makes a quarter of short streams miss their mean gap, as before.
 
 **Tests.** `SchedulingTest.FloodBetweenSmallWorkersGetsNoOtherTenantRefused`; `FloodDetectorTest`.
