@@ -46,3 +46,15 @@ def test_concurrent_responses_above_the_buffer_memory_arrive(
     for choices in results:
         assert [choice["prompt_logprobs"] for choice in choices] == (
             [reference["prompt_logprobs"]] * SCORED_BODY["n"])
+
+
+def test_large_body_of_an_array_equals_the_reference(start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    body = {"max_tokens": 200, "ignore_eos": True, "seed": 1, "logprobs": 20}
+    prompts = ["Hi", "Once", "Hi there", "The"]
+
+    choices = cluster.make_client().complete(body | {"prompt": prompts}).parse_json()["choices"]
+
+    references = cluster.run_reference([body | {"prompt": prompt} for prompt in prompts])
+    assert [choice["logprobs"] for choice in choices] == [
+        reference["logprobs"] for reference in references]
