@@ -15,6 +15,9 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [The attention kernel](design/attention-kernel.md)
 - [Autoscaling: spares, packing and the default block size](design/autoscaling.md)
 - [Measuring goodput without flattering the server](design/benchmark-method.md)
+- [The ledger's work is bounded](design/bounded-ledger-work.md)
+- [A gateway's ledger connections](design/ledger-connections.md)
+- [Responses in pieces](design/responses-in-pieces.md)
 - [Scheduling between machines](design/between-machines.md)
 - [Time of `make test`](design/build-time.md)
 - [Scheduling on busy VMs](design/busy-vms.md)
