@@ -14,6 +14,7 @@ With 10,000 streams it was 12 µs, but when 100,000 were offered, the orchestrat
 - A cohort keeps the load of its pending segments. The search for stopped sequences skips one check for each 1,024 segments that it has read.
 
 Below those counts, every decision is as before. The first case then took 12 to 46 µs, which includes the replays' prefill.
+The second has no valid measurement after the fix: in its repetition, the machine was so busy that nodes missed their keepalives.
 
 **Cost.** Beyond 1,024 queued prompts, a prompt's deadline affects its order only once it is planned. A stopped sequence behind 100,000 stalled rows keeps its pages for up to 0.5 s.
 
