@@ -52,6 +52,7 @@ Single runs of `tools/ledger_soak.py` at 1,650 requests/s, shortened, with both 
   22 million the search for orphans, 14 million maintenance's scans by `ended_at`, and 40 million old versions of rollups, totals and allowances. Those of `usage_deltas` were under 0.6 million.
   Idle cores may suffice. Otherwise, the search for orphans should slow down with its cost, and checkpoints need a log instead of updates.
 - Behind the backlog, each batch of accepts summed several tenants' deltas, timed out, and lost the allowances that would have ended that. Now a renewal sums one such tenant.
+  The only run of that change shared its cores with tests, and was stopped: its first 20 s had a p99 of 14 s and 19,851 errors. So its gain is not shown.
 - `base` and `peak` have not run on this design.
 - The second run found a plan that read all grants for each tenant, because the table had been vacuumed while empty (`PlanFromEmptyTablesReadsNoGrantOfOtherTenants`).
 - Summing 500,000 deltas of one tenant took 2.6 s, and 0.2 s once they were grouped before their posting time was computed.
