@@ -45,6 +45,10 @@ TEST_F(RowLockTest, LockedRequestsDelayNoOtherWrite) {
   });
 
   const Ownership other = Accept(gateway);
+  bool is_committed = false;
+  gateway.ledger->Checkpoint(other, MakeTokens(1),
+                             [&] { is_committed = true; });
+  ASSERT_TRUE(RunUntil([&] { return is_committed; }));
   const Claim claim = TakeOver(gateway, other.request_id);
   EXPECT_THAT(Settle(gateway, other, 1, RequestStatus::kFailed),
               HasError(absl::StatusCode::kAborted, ""));
