@@ -256,8 +256,15 @@ void ResponseChecker::CheckChoice(const json::object& choice,
 
 void ResponseChecker::CheckCancelRecord(const json::object& record) {
   outcome_ = GetString(record, "status");
-  // The owner has not settled in time, and the record is provisional.
+  // A live owner has not settled in time, and the record is provisional. One
+  // that is silent for 3 s is superseded, which a reply shows within 1 s.
+  const in_memory::RequestRow* row =
+      FindRow(store_, *attempt_.request, attempt_.prompt_index);
+  const bool has_silent_owner =
+      row != nullptr && row->lease_id &&
+      store_.leases().IsExpired(*row->lease_id, std::chrono::seconds(4));
   if (outcome_ == "running" && record.at("usage_is_final") == false &&
+      !has_silent_owner &&
       Clock::now() >= attempt_.send_time + std::chrono::milliseconds(4800)) {
     return environment_.Count("cancel: request is still running");
   }

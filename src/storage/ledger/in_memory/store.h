@@ -81,6 +81,7 @@ class Store {
   TenantTable& tenants() { return tenants_; }
   const TenantTable& tenants() const { return tenants_; }
   LeaseTable& leases() { return leases_; }
+  const LeaseTable& leases() const { return leases_; }
   const RequestTable& requests() const { return requests_; }
   const Budgets& budgets() const { return budgets_; }
 
