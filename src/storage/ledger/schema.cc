@@ -115,6 +115,8 @@ absl::Status PrepareConnection(Connection& connection) {
 
 }  // namespace
 
+// Each transaction of a gateway first reads ledger_identities. So with that
+// table's lock, the migrations' other locks cannot deadlock with one.
 std::string BuildMigrationScript() {
   std::string statements;
   for (size_t index = 0; index < kMigrations.size(); ++index) {
@@ -123,6 +125,9 @@ std::string BuildMigrationScript() {
         INSERT INTO {} VALUES ({}) ON CONFLICT DO NOTHING;
         IF FOUND THEN
           has_migrated := true;
+          IF to_regclass('ledger_identities') IS NOT NULL THEN
+            LOCK ledger_identities;
+          END IF;
           {}
           EXECUTE $migration${}$migration$;
           PERFORM set_config('role', active_role, true);

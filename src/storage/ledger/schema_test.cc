@@ -46,6 +46,28 @@ TEST_F(SchemaTest, MigrationThatWaitsForADumpBlocksNoRequest) {
 }
 
 // 0.7.0 knows 17 migrations and 0.8.0 knows 27. Each refuses a higher version.
+TEST_F(SchemaTest, MigrationLocksNothingWhileItWaitsForAGateway) {
+  ASSERT_OK_AND_ASSIGN(options_.url, postgres_->CreateDatabase());
+  ASSERT_OK_AND_ASSIGN(auto old_connection,
+                       CreateLedgerAtVersion(options_.url, 27));
+  OpenTransaction gateway(
+      options_.url, "LOCK ledger_identities, grants IN ACCESS SHARE MODE");
+  auto migration = std::async(
+      std::launch::async, [this] { return OpenLedger(options_.url).status(); });
+  EXPECT_TRUE(RunUntil([&] {
+    const auto waiters = old_connection.Execute(
+        "SELECT pid FROM pg_stat_activity WHERE datname = current_database() "
+        "AND wait_event IN ('relation', 'PgSleep')");
+    return waiters.value().GetRowCount() > 0;
+  }));
+
+  EXPECT_OK(old_connection.ExecuteScript(
+      "SELECT; LOCK tenants, usage_deltas IN ROW EXCLUSIVE MODE NOWAIT"));
+
+  gateway.Commit();
+  EXPECT_OK(migration.get());
+}
+
 TEST_F(SchemaTest, AdmitsNoProgramBeforeThePreviousRelease) {
   EXPECT_EQ(QueryInteger("SELECT max(version) FROM migrations"), 27);
 }
