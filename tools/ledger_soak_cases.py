@@ -73,7 +73,7 @@ CASES = {
         trigger="BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_sleep({size}); COMMIT"),
     "month-end": SoakCase(
         duration=180, size=100_000,
-        setup_statements=(SET_AMPLE_CAPS, ADD_TENANTS_AT_CAP, "VACUUM tenants, usage_rollups"),
+        setup_statements=(SET_AMPLE_CAPS, ADD_TENANTS_AT_CAP, "VACUUM"),
         trigger_time=60, trigger=END_MONTH,
         recovery_query="SELECT NOT bool_or(is_cap_reached) FROM tenants"),
     "backlog": SoakCase(size=20_000_000, setup_statements=(SET_AMPLE_CAPS, ADD_BACKLOG)),

@@ -31,7 +31,7 @@ scan from there meets none of the older dead rows. It never passes the oldest ru
 
 | Work | Grows with |
 |---|---|
-| The sum of a capped tenant without an allowance, and a usage query | That tenant's running requests and its own deltas that are not rolled up; past 10,000 of those, only a renewal sums. Under a snapshot, also its grants since its oldest running one |
+| The sum of a capped tenant without an allowance, and a usage query | That tenant's running requests and its own deltas that are not rolled up; past 1,000 of those, only a renewal sums. Under a snapshot, also its grants since its oldest running one |
 | Reading a row that maintenance rewrites, such as `payload_totals` | The age of a snapshot, by about two versions a second |
 | The scans of `streams` and `grants` by maintenance and for orphans | The row versions that a snapshot keeps. No client waits for them, but they use the primary's CPU and buffers |
 | Any lookup of `requests` by id, if that table was vacuumed while empty | Its rows, until the next `ANALYZE`: the plan can use the listing's index. Seen once, and not fixed |
@@ -52,7 +52,8 @@ Single runs of `tools/ledger_soak.py` at 1,650 requests/s, shortened, with both 
   22 million the search for orphans, 14 million maintenance's scans by `ended_at`, and 40 million old versions of rollups, totals and allowances. Those of `usage_deltas` were under 0.6 million.
   Idle cores may suffice. Otherwise, the search for orphans should slow down with its cost, and checkpoints need a log instead of updates.
 - Behind the backlog, each batch of accepts summed several tenants' deltas, timed out, and lost the allowances that would have ended that. Now a renewal sums one such tenant.
-  The only run of that change shared its cores with tests, and was stopped: its first 20 s had a p99 of 14 s and 19,851 errors. So its gain is not shown.
+  The first version of that was worse, on cores that tests shared: a p99 of 18 s and 65,194 errors in 60 s. Accepts read 10,000 deltas of each tenant while they held the lock that
+  the renewals needed. Now they read 1,000, without it. That version has not run under load.
 - `base` and `peak` have not run on this design.
 - The second run found a plan that read all grants for each tenant, because the table had been vacuumed while empty (`PlanFromEmptyTablesReadsNoGrantOfOtherTenants`).
 - Summing 500,000 deltas of one tenant took 2.6 s, and 0.2 s once they were grouped before their posting time was computed.

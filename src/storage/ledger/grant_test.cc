@@ -170,6 +170,9 @@ TEST_F(GrantTest, AcceptLeavesTheSumOfABacklogToARenewal) {
   const Claim claim = AcceptOne();
 
   EXPECT_EQ(claim.grant, Grant{0});
+  const OpenTransaction other_accept(options_.url, R"(
+    SELECT issue_grants(ARRAY[ROW(id, 1, 1, 1, 1)::grant_request], true)
+    FROM requests)");
   EXPECT_EQ(Renew(claim.ownership.value(), {0, 1, kMaxTokens}).token_count(),
             kMaxTokens);
   EXPECT_EQ(AcceptOne().grant, Grant{kMaxTokens});

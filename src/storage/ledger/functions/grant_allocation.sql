@@ -138,8 +138,7 @@ RETURNS TABLE (tenant_items grant_request[], denial text) LANGUAGE plpgsql AS $$
 DECLARE
   batch record;
   item grant_request;
-  -- That can take a second, so it is left to renewals, and to one tenant of each call.
-  can_sum_backlog boolean := NOT is_accept;
+  has_summed_backlog boolean := false;
   reached_ids bigint[];
   reached_caps bigint[];
 BEGIN
@@ -166,10 +165,13 @@ BEGIN
       tenant_items := batch.items;
       denial := 'cap_reserved';
       RETURN NEXT;
+    -- The sum of a backlog can take a second. It is left to renewals, which need the
+    -- lock, and to one tenant of each call.
+    ELSIF (is_accept OR has_summed_backlog) AND has_usage_backlog(batch.tenant_id, 1000) THEN
+      CONTINUE;
     ELSIF pg_try_advisory_xact_lock(get_budget_lock_key(batch.tenant_id)) THEN
-      IF has_usage_backlog(batch.tenant_id, 10000) THEN
-        CONTINUE WHEN NOT can_sum_backlog;
-        can_sum_backlog := false;
+      IF NOT is_accept AND NOT has_summed_backlog THEN
+        has_summed_backlog := has_usage_backlog(batch.tenant_id, 10000);
       END IF;
       tenant_items := batch.items;
       denial := allocate_budget(batch.tenant_id, batch.items, batch.request_calls);
