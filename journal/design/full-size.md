@@ -257,12 +257,29 @@ On twenty workers of cluster 10, at 125 requests/s. The new build was 27926ff0, 
 | New | 12% | 89.0% | 19.5 | 87.2% | 93.1%; 22,500 |
 
 Steal time in the overloads was 6, 8 and 12%. The new build had 160 and 560 gaps over 500 ms, in a few bursts with the cause `network`, and 0.8.0 had 3.
-Those may have been the VMs' own episodes, or `SCHED_IDLE`. [Cluster 11](../../docs/scale.md#twenty-workers) repeated the comparison without that policy, and the new build again had more in each pair. So it is probably a regression.
+Those may have been the VMs' own episodes, or `SCHED_IDLE`. [Cluster 11](#cluster-11) repeated the comparison without that policy, and the new build again had more in each pair. So it is probably a regression.
 The suspects are the rules that keep a stream from moving, and decode tasks that run nested in a prefill task, which is not repeated meanwhile. The first pass after an abrupt starvation took 520 ms, against 470 to 500 with 0.8.0, so a small slowdown would suffice.
 Simulation later [traced such gaps to the budget for moves](../bugs/serving/move-budget-causes-long-gaps.md).
 
 The mixed cluster did not answer question 12. Its network carried only half of the 60 requests/s, and starving each of twelve workers in turn caused one burst of long gaps, on a worker of 0.8.0.
 The new gateway had 9 of those gaps and the old one 5. It also moved 112 streams against 17, without more good requests: 3,702 against 3,808.
+
+### Cluster 11
+
+The releases alternated three times on the same twenty Zen 3 workers, with 2 to 7% of steal time. Each run had 68 requests/s for 70 s, and then 160.
+From 45 to 62 s, real-time processes took half of every core of two workers, in bursts of 10 ms. Tokens were compared for 120 streams of each run, and no check was violated.
+
+| | New | 0.8.0 | Target |
+|---|---|---|---|
+| Arrivals from 20 to 40 s: good, % | 98.7, **93.5**, 98.8 | 99.1, 96.6, 99.5 | 99 |
+| The same: prefilled tokens for each request | 699, **791**, 725 | 673, 669, 659 | |
+| Queues in a mean gap, ms | 14.2, 16.6, 15.6 | 18.2, 21.8, 19.0 | 12 |
+| Arrivals from 40 to 62 s, with the starved workers: good, % | 94.7, 97.4, 95.8 | 97.3, 87.6, 97.5 | 99 |
+| The first 15 s of the overload: admitted and good, % | 97.8, 96.9, 92.7 | 92.5, 90.2, 94.0 | 99 |
+| Its next 20 s: admitted and good, % | 99.6, 98.1, 94.6 | 93.6, 98.4, 96.0 | 99 |
+| Those 20 s: tokens/s | 15,500; 14,000; 15,500 | 16,500; 14,000; 15,200 | 1.4× |
+| Those 20 s: CPU time of both roles for a token, µs | 6,380; 7,030; 6,480 | 6,620; 6,930; 6,860 | |
+| Gaps over 500 ms in the whole run | **74, 44, 218** | 0, 2, 0 | |
 
 ### Without the budget for moves
 
@@ -285,3 +302,17 @@ The new build was better in each pair, but the runs drift by more than that. **T
 and the 110 in one second without an episode of mine. So the budget explained the recurring gaps, and something else makes the first pass after a starvation slower. Load hosts were starved for up to 76 s in all runs but the second.
 
 Question 14: do those gaps end once event loops no longer borrow a core from prefill (0cadbffc)? The same runs answer it.
+
+That cluster had twenty Zen 4 workers, idle round trips of 1.1 to 5.6 ms, and cost 52 core-hours. The new build was b6437225.
+
+| Build | Steal time | Good | Gaps over 500 ms that a worker caused | Queues in a gap, ms | Also |
+|---|---|---|---|---|---|
+| New | 5.9% | 90.0% | 271 | 23.4 | |
+| 0.8.0 | 4.6% | 87.4% | 0 | 27.4 | A gateway's VM lost 55% of its time |
+| New | 6.9% | 75.1% | 0 | 24.7 | It lost 70 to 80% for 25 s, with 9,139 long gaps |
+| 0.8.0 | 6.8% | 83.0% | 58 | 28.7 | |
+| New | 4.8% | 99.05% | 13 | 19.2 | |
+| 0.8.0 | 3.5% | 99.19% | 0 | 21.6 | |
+
+**Probably not.** 0.8.0 had such a burst too this time, and the VMs' own episodes are larger than mine. But over both clusters, four of six new runs had over ten of these gaps, against one of six.
+No gain of that change was measured. The next candidate is to run no decode task inside a prefill task at all.
