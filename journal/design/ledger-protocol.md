@@ -43,6 +43,7 @@ after a detected outage the owner had only 3 s, while a reconnect can take a 5 s
 plus 2 s for each dead host. Now the 3 s count from the cancel, and apply only to an owner that has
 renewed since the last outage; any other keeps its request until the 12 s lease expires. The cost is
 that cancelling a dead gateway's request takes 3 s even if it died earlier.
+The wait for the lease was [later removed](../bugs/api/cancel-waits-17-seconds.md), since owners now relay their writes and a late settlement raises the bill.
 
 Counting from a timestamp in the row was still wrong: a run of 215 faults had one cancel (78 read, 13
 billed) that was followed by 3.4 s in which PostgreSQL's replies were dropped. Renewals that were

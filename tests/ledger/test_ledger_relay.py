@@ -112,3 +112,16 @@ def test_revocation_comes_from_another_gateway_through_an_orchestrator(two_gatew
 
     wait_until(lambda: client.request("GET", "/v1/models").status == 401,
                "the revocation", timeout=5)
+
+
+def test_renewal_through_a_previous_gateway_keeps_the_write_delay(create_ledger):
+    ledger = create_ledger("relay")
+    ledger.run_command("tenant", "list")
+    ledger.run_sql("SELECT poll_notices(1, '{}', true, 'gateway:1', 2)")
+
+    for lease_id in (1, 2):  # The second lease is that of the previous gateway.
+        ledger.run_sql(f"SELECT poll_notices({lease_id}, '{{}}', true)")
+
+    assert ledger.run_sql(
+        "SELECT sign(extract(epoch FROM write_delay - interval '2 s')) FROM leases ORDER BY id"
+    ) == ["1", "-1"]
