@@ -8,8 +8,9 @@ from harness.backups import DATA_DIRECTORY, LEDGER_UNIT, run_backed_up_ledger
 from harness.client import Client
 from harness.disk_faults import crash_server, fail_promotions, fill_disk
 from harness.known_issues import check_known_issue, mark_known_issue
+from harness.load import SHORT_BODY
 from harness.namespaces import can_create_hosts
-from harness.program import TIMEOUT_SECONDS, wait_until
+from harness.program import wait_until
 from harness.replicated_ledger import LEASE_SECONDS, Load, fetch_ledger_status
 
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
@@ -25,10 +26,10 @@ def run_loaded_ledger():
         load.check_ledger(ledger.client)
 
 
-def wait_for_successor(ledger, primary, timeout=TIMEOUT_SECONDS):
+def wait_for_successor(ledger, primary):
     standby = next(host for host in ledger.hosts if host is not primary)
     wait_until(lambda: fetch_ledger_status(f"http://{standby.address}:2377")["primary"]
-               not in ("", primary.name), "a successor", timeout=timeout)
+               not in ("", primary.name), "a successor")
 
 
 def test_a_primary_with_a_full_disk_is_replaced():
@@ -91,4 +92,6 @@ def test_a_standby_with_a_full_disk_does_not_block_a_failover():
         standby.run("truncate", "--size=0", f"{DATA_DIRECTORY}/postgresql.conf")
 
         with fill_disk(standby), primary.cut_link(), check_known_issue():
-            wait_for_successor(ledger, primary, timeout=LEASE_SECONDS + 10)
+            # A block that happens to be freed suffices for an election, but not for a commit.
+            wait_until(lambda: ledger.client.complete(SHORT_BODY).status == 200, "a commit",
+                       timeout=LEASE_SECONDS + 10)
