@@ -10,6 +10,7 @@
 #include "ledger_member/io/observer.h"
 #include "ledger_member/io/server_processes.h"
 #include "ledger_member/io/tasks.h"
+#include "ledger_member/promotion.h"
 
 namespace moeserve::ledger_member {
 namespace {
@@ -127,6 +128,7 @@ absl::Status StandbyAdmitter::AdmitMember(const std::string& name) {
                          QuoteLiteral(FormatEpochFileName(epoch))));
     if (files.empty()) return absl::OkStatus();
   }
+  ForgetPromotionAttempt(config_);  // Before it confirms any commit.
   fs::remove(config_.GetDataDirectory() / kNewLedgerFile);
   RETURN_IF_ERROR(SyncDirectory(config_.GetDataDirectory()));
   const Fence fence = machine_->fence();
