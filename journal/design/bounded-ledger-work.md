@@ -57,3 +57,14 @@ Single runs of `tools/ledger_soak.py` at 1,650 requests/s, shortened, with both 
 - `base` and `peak` have not run on this design.
 - The second run found a plan that read all grants for each tenant, because the table had been vacuumed while empty (`PlanFromEmptyTablesReadsNoGrantOfOtherTenants`).
 - Summing 500,000 deltas of one tenant took 2.6 s, and 0.2 s once they were grouped before their posting time was computed.
+
+## The cost on `peak`
+
+All fixes at the limits together (6db06f44 against 4a259eef), alternated four times on 28 Zen 3 cores with 220 closed-loop clients. No fix was measured by itself.
+
+| | Before | After |
+|---|---|---|
+| Tokens/s for each core | 161, 158, 173, 168 | 154, 163, 163, 175 |
+| PostgreSQL's CPU time for a token, µs | 16.0, 16.6, 15.7, 18.2 | 18.7, 17.4, 17.6, 18.5 |
+| The gateway's | 46, 49, 46, 50 | 52, 47, 48, 48 |
+| Refused requests, of about 700 | 5, 34, 0, 0 | 100, 18, 0, 0 |
