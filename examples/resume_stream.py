@@ -23,7 +23,7 @@ READ_TIMEOUT_SECONDS = 6
 # A resume gets its status line after any replay of the prompt, with no keep-alive before it.
 RESUME_STATUS_TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
-# Without a token. A failover of the ledger takes about 25 s.
+# Without a token. It outlasts the slowest failover of the ledger.
 RETRY_TIMEOUT_SECONDS = 90
 
 
