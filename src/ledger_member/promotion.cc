@@ -154,6 +154,10 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
         HasUnfencedPeer(config)) {
       continue;
     }
+    // A member that has yet to answer may be a deposed primary.
+    if (decision.action == Action::kYield && !observations.HasPolledAll()) {
+      continue;
+    }
     if (decision.action == Action::kPromote) {
       // These may block, so they precede the log line.
       RETURN_IF_ERROR(CreateEmptyFile(GetAttemptFile(config)));

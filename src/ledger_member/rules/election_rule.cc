@@ -141,8 +141,14 @@ Decision DecidePromotion(const Report& candidate, const Reports& reports,
     }
     return {Action::kPromote, name + " holds every confirmed commit"};
   }
+  // Patroni starts no race while a deposed primary runs. Without a leader, the
+  // standbys would also stop receiving its WAL, and never race if it is cut off
+  // from etcd.
+  const bool has_primary =
+      std::ranges::count(reports, State::kPrimary, &Report::state) > 0;
   for (const Report& report : reports) {
-    if (report.position && report.position->IsNewerThan(position)) {
+    if (!has_primary && report.position &&
+        report.position->IsNewerThan(position)) {
       return {Action::kYield, report.name + " has newer WAL than " + name};
     }
   }

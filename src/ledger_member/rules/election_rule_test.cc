@@ -355,6 +355,21 @@ TEST(ElectionRuleTest, CandidateThatLacksConfirmedPositionNeedsAcceptedLoss) {
   EXPECT_TRUE(decide(true, 6).may_lose_data);
 }
 
+TEST(ElectionRuleTest, CandidateDoesNotYieldWhileDeposedPrimaryRuns) {
+  for (const Lsn follower_lsn : {1, 2}) {
+    Reports reports = {MakeFollower("0", State::kStandby, 1),
+                       MakeFollower("1", State::kStandby, follower_lsn),
+                       MakeFollower("2", State::kPrimary, 2)};
+    reports[1].upstream_names = {"2"};
+
+    EXPECT_EQ(DecidePromotion(reports[0], reports).action, Action::kWait);
+    EXPECT_EQ(DecidePromotion(reports[0], reports, true).action, Action::kWait);
+
+    reports[2].state = State::kRestarted;
+    EXPECT_EQ(DecidePromotion(reports[0], reports).action, Action::kYield);
+  }
+}
+
 TEST(ElectionRuleTest, AcceptedLossPromotesOnlyNewestReachableMember) {
   const Reports reports = {MakeFollower("older", State::kRestarted, 1),
                            MakeFollower("newer", State::kRestarted, 2),
