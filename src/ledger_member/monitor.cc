@@ -121,16 +121,23 @@ class Monitor {
   // Marks the local server as caught up with `primary`, or has it cloned if it
   // cannot catch up.
   absl::Status UpdateStandby(const Observation& primary) {
+    const Observation local =
+        ObserveMember(config_, local_member_, standby_session_);
+    if (local.report.position) {
+      RETURN_IF_ERROR(marker_session_.EnsureConnected());
+    }
     const StandbyPoll poll{
         .primary = primary,
-        .local = ObserveMember(config_, local_member_, standby_session_),
-        .connect_time = standby_session_.connect_time(),
+        .local = local,
+        .connect_time = marker_session_.connect_time(),
         .startup_process = FindStartupProcess(config_),
         .has_data_files = !ListFileNames(config_.GetDataDirectory()).empty()};
     const StandbyActions actions =
         machine_->HandleStandbyPoll(poll, GetBootTime());
-    if (actions.should_mark_caught_up) {
-      RETURN_IF_ERROR(standby_session_.SetMarker(kCaughtUpMarker));
+    if (actions.should_mark_caught_up &&
+        marked_connect_time_ != poll.connect_time) {
+      RETURN_IF_ERROR(marker_session_.SetMarker(kCaughtUpMarker));
+      marked_connect_time_ = poll.connect_time;
     }
     if (actions.should_drop_slots) {
       RETURN_IF_ERROR(standby_session_.Execute(kDropSlotsStatement));
@@ -289,6 +296,11 @@ class Monitor {
   Candidacy applied_candidacy_;
   std::vector<std::string> applied_client_hosts_;
   SqlSession standby_session_{config_, local_member_};
+  // Runs no statement but the one that sets kCaughtUpMarker. An error or a
+  // timeout ends a session, and only a working primary can restore the marker.
+  SqlSession marker_session_{
+      config_, local_member_, {{"options", "-c idle_session_timeout=0"}}};
+  TimePoint marked_connect_time_;
   StandbyAdmitter admitter_{config_, machine_};
   SqlSession position_session_{config_, local_member_};
   WalPosition published_position_;

@@ -57,6 +57,16 @@ absl::Status SqlSession::SetMarker(const std::string& marker) {
   return Execute("SET application_name = " + QuoteLiteral(marker));
 }
 
+absl::Status SqlSession::EnsureConnected() {
+  pollfd request{.fd = PQsocket(connection_.get()), .events = POLLRDHUP};
+  if (connection_ && TEMP_FAILURE_RETRY(poll(&request, 1, 0)) == 0) {
+    return absl::OkStatus();
+  }
+  absl::Status status = Connect();
+  if (!status.ok()) connection_.reset();
+  return status;
+}
+
 absl::Status SqlSession::Connect() {
   std::vector<const char*> names;
   std::vector<const char*> values;

@@ -42,6 +42,10 @@ class SqlSession {
   // can carry it.
   absl::Status SetMarker(const std::string& marker);
 
+  // Connects unless the connection is still open. Sends nothing on an open one,
+  // so that a slow server cannot end it.
+  absl::Status EnsureConnected();
+
   // When the latest connection was established.
   TimePoint connect_time() const { return connect_time_; }
 

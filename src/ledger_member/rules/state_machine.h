@@ -37,7 +37,8 @@ struct PatroniStatus {
 struct StandbyPoll {
   Observation primary;
   Observation local;  // Later than `primary`.
-  // Of the session that observed `local`, and that carries the mark.
+  // Of the session that carries the mark. If it precedes `primary` and that
+  // session is still open, the server has not restarted since.
   TimePoint connect_time;
   std::optional<StartupProcess> startup_process;
   bool has_data_files = false;
