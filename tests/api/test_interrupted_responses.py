@@ -17,6 +17,7 @@ import pytest
 from harness.client import Client
 from harness.expectations import count_expert_calls
 from harness.files import generate_certificate
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import NO_ADMISSION_LIMITS, wait_for_record, wait_for_status
 from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.replication import open_session
@@ -145,6 +146,14 @@ def test_cancel_of_an_undelivered_prompt_returns_its_record(undelivered_cancel):
     response, _ = undelivered_cancel
     record = response.parse_json()
     assert (record["status"], record["usage_is_final"]) == ("running", False)
+
+
+@mark_known_issue("a body that is being sent cannot omit the text of one prompt")
+def test_cancel_of_an_undelivered_prompt_ends_its_request(undelivered_cancel):
+    response, _ = undelivered_cancel
+    record = response.parse_json()
+    with check_known_issue():
+        assert record["status"] == "cancelled"
 
 
 @pytest.mark.parametrize("cap_token_count, is_retryable", [(300, False), (900, True)])

@@ -10,6 +10,8 @@ from typing import Literal
 
 import pytest
 
+from harness.known_issues import check_known_issue, mark_known_issue
+from harness.load import NO_ADMISSION_LIMITS, wait_for_record
 from harness.program import TIMEOUT_SECONDS
 
 # Otherwise these libraries contact their makers.
@@ -228,3 +230,21 @@ def test_evaluation_harness_runs_a_log_likelihood_task(cluster, client, connecti
     assert [float(logprob) for logprob, _ in sample["filtered_resps"]] == pytest.approx([
         sum(reference["logprobs"]["token_logprobs"][len(context["logprobs"]["tokens"]):])
         for reference in references])
+
+
+@mark_known_issue("LiteLLM maps a finish reason that OpenAI lacks to `stop`")
+def test_litellm_reports_a_cancelled_stream(start_cluster):
+    # The whole stream would take over a minute.
+    client = start_cluster(expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.002"],
+                           orchestrator_flag=NO_ADMISSION_LIMITS).make_client()
+    chunks = litellm.completion(
+        f"openai/{MODEL}", [QUESTION], base_url=client.base_url + "/v1", api_key=client.api_key,
+        stream=True, max_tokens=3000, extra_body={"ignore_eos": True})
+    [record] = client.get_json("/v1/requests")["data"]
+
+    client.post_json(f"/v1/requests/{record['id']}/cancel")
+
+    finish_reason = list(chunks)[-1].choices[0].finish_reason
+    wait_for_record(client, record["id"], "cancelled")
+    with check_known_issue():
+        assert finish_reason != "stop"

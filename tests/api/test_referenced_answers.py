@@ -1,7 +1,10 @@
 """A reference to an answer of /v1/responses has the text that the client got, or gets 400."""
 
+import base64
+
 import pytest
 
+from harness.constraints import make_tools
 from harness.expectations import assert_error
 from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger import get_ledger
@@ -217,6 +220,33 @@ def test_reference_resolves_after_a_spool_has_reported_later_tokens(slow_cluster
 
     with check_known_issue():
         assert response.status == 200
+
+
+@mark_known_issue("a retained output has no tools, which the parsing of its calls needs")
+def test_reference_to_a_call_resolves_after_the_resume_window(start_cluster):
+    client = start_cluster(gateway_flag="--resume-window=1").make_client()
+    events = list(read_events(client.send_request("POST", PATH, {
+        "input": "Hi", "seed": 1, "tools": make_tools(True), "tool_choice": "required",
+        "parallel_tool_calls": False, "stream": True})))
+    [call] = events[-1]["response"]["output"]
+    wait_for_resume_window_end(client, events[-1]["response"]["id"])
+
+    response = client.request("POST", PATH, NEXT_TURN | {"input": [
+        {"type": "item_reference", "id": call["id"]},
+        {"type": "function_call_output", "call_id": call["call_id"], "output": "1"}]})
+
+    with check_known_issue():
+        assert response.status == 200
+
+
+@mark_known_issue("a reference without the ledger needs the text in the id")
+def test_item_id_does_not_contain_its_text(client):
+    [item] = client.post_json(PATH, SHORT_STREAM_BODY | {"stream": False})["output"]
+
+    suffix = base64.urlsafe_b64decode(item["id"].partition(".")[2] + "==")
+
+    with check_known_issue():
+        assert get_word(client).encode() not in suffix
 
 
 def test_failed_stream_has_a_trailer_with_its_text(start_cluster):

@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 from harness.constraints import PERSON_SCHEMA, make_format_fields, make_object_schema, make_tools
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes
 from harness.program import PREVIOUS_BINARY, wait_until
 
@@ -71,3 +72,19 @@ def test_request_of_the_previous_release_is_resumed_and_repeated(start_cluster):
         assert previous_client.request(
             "GET", f"/v1/requests/{stream.request_id}/stream").status == 500
         assert stream.read_to_end().token_ids == cluster.run_reference(BODIES[:1])[0]["token_ids"]
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs `make build/previous/moeserve`")
+@mark_known_issue("the previous release stored the compiled grammar, and no hash of the schema")
+def test_key_of_the_previous_release_conflicts_with_another_schema(start_cluster):
+    cluster = start_cluster(no_restart=True, no_pinning=True, gateways=2,
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    headers = {"Idempotency-Key": "key"}
+    with run_previous_gateway(cluster) as previous_client:
+        previous_client.complete(BODIES[0], headers).parse_json()
+
+    response = cluster.make_client(gateway=1).complete(
+        BODIES[0] | make_format_fields(PERSON_SCHEMA), headers)
+
+    with check_known_issue():
+        assert response.status == 409

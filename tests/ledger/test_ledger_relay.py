@@ -7,6 +7,7 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import assert_usage
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger_proxy import restart_gateway, run_gateway_behind_proxy
 from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_status
 from harness.program import run_moeserve, wait_until
@@ -76,6 +77,24 @@ def test_revocation_reaches_a_gateway_without_a_ledger_and_peers(
     proxy.is_forwarding.set()  # The error event waits for the settlement.
     assert stream.read_to_end().error["code"] == error_code
     assert len(stream.positions) < LONG_BODY["max_tokens"]
+
+
+@mark_known_issue("a gateway without any route cannot tell a revocation from an outage")
+def test_revocation_ends_the_stream_of_a_gateway_without_any_route(start_cluster):
+    cluster = start_cluster(no_restart=True)
+    with run_gateway_behind_proxy(cluster) as (client, proxy):
+        kill_processes(cluster.get_pids("controller"))
+        stream = client.open_stream(LONG_BODY | {"logprobs": 20}).read_tokens(5)
+        proxy.is_forwarding.clear()
+
+        run_moeserve("tenant", "rotate-key", "tenant-0", "--cluster", cluster.description_file)
+
+        while len(stream.positions) < LONG_BODY["max_tokens"] and stream.read_event():
+            pass
+        stream.close()
+
+    with check_known_issue():
+        assert len(stream.positions) < LONG_BODY["max_tokens"]
 
 
 @pytest.fixture

@@ -3,6 +3,7 @@
 import json
 
 from harness.client import Client
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger import get_ledger
 from harness.ledger_proxy import run_gateway_behind_proxy
 from harness.load import SHORT_BODY, kill_processes, wait_for_health, wait_for_status
@@ -40,15 +41,34 @@ def test_new_tenant_and_its_key_work_on_another_gateway_at_once(start_cluster):
     assert admins[1].request("GET", "/admin/tenants/absent").status == 404
 
 
-def test_ledger_without_tenants_refuses_a_key_with_a_retryable_error(start_cluster):
-    """As the empty replacement of a lost ledger is, until its restore."""
-    cluster = start_cluster()
-    client = cluster.make_client()
-    get_ledger(cluster).run_sql("DELETE FROM api_keys; DELETE FROM tenants")
+def restart_on_empty_ledger(cluster, tenant_names):
+    """As on the replacement of a lost ledger, before its restore."""
+    ledger = get_ledger(cluster)
+    ledger.run_sql("DELETE FROM api_keys; DELETE FROM tenants")
+    for name in tenant_names:
+        ledger.run_command("tenant", "create", name)
     [pid] = cluster.get_pids("gateway")
 
     kill_processes([pid])
     wait_until(lambda: cluster.get_pids("gateway") != [pid], "the restart")
-    wait_for_health(client)
+    wait_for_health(cluster.make_client())
 
-    assert "no tenants" in client.complete(SHORT_BODY).parse_json(503)["error"]["message"]
+
+def test_ledger_without_tenants_refuses_a_key_with_a_retryable_error(start_cluster):
+    cluster = start_cluster()
+
+    restart_on_empty_ledger(cluster, [])
+
+    response = cluster.make_client().complete(SHORT_BODY)
+    assert "no tenants" in response.parse_json(503)["error"]["message"]
+
+
+@mark_known_issue("a gateway does not store the identity of its ledger")
+def test_replacement_ledger_with_a_tenant_refuses_a_key_with_a_retryable_error(start_cluster):
+    cluster = start_cluster()
+
+    restart_on_empty_ledger(cluster, ["new"])
+
+    response = cluster.make_client().complete(SHORT_BODY)
+    with check_known_issue():
+        assert response.status == 503
