@@ -289,7 +289,6 @@ def test_prompt_that_is_repeated_before_its_commit_is_paid_once(start_cluster):
         assert cached_count == 199
 
 
-@mark_known_issue("a lookup ends after eight prompts that branch off")
 def test_answer_with_many_branches_is_paid_once(start_cluster):
     client = start_cluster(orchestrator_flag=NO_CACHE_FLAGS).create_tenant(
         expert_calls_per_second=None)
@@ -297,7 +296,4 @@ def test_answer_with_many_branches_is_paid_once(start_cluster):
     for index in range(10, 20):
         send_turn(client, PROMPT + reply[:index] + [reply[index] ^ 1]).parse_json()
 
-    cached_count = get_cached_count(send_turn(client, PROMPT + reply + MESSAGE))
-
-    with check_known_issue():
-        assert cached_count == 239
+    assert get_cached_count(send_turn(client, PROMPT + reply + MESSAGE)) == 239

@@ -4,6 +4,15 @@
 CREATE OR REPLACE FUNCTION get_prefix_lifetime() RETURNS interval LANGUAGE sql IMMUTABLE
   RETURN interval '5 min';
 
+-- Requests that have ended until `cutoff_time` have expired. A step of the clock appears
+-- as an outage, so nothing more expires during an outage, or for a lifetime after it.
+CREATE OR REPLACE FUNCTION get_prefix_cutoff()
+RETURNS TABLE (cutoff_time timestamptz) LANGUAGE sql STABLE AS $$
+  SELECT least(now() - get_prefix_lifetime(), (
+    SELECT (SELECT ended_at FROM prefix_expiry) FROM availability
+    WHERE is_outage(last_renewal_time) OR start_time > now() - get_prefix_lifetime()))
+$$;
+
 -- Returns the number of leading elements of `element_size` bytes that are equal.
 CREATE OR REPLACE FUNCTION count_common_elements(first bytea, second bytea,
                                                  element_size integer)
@@ -34,13 +43,14 @@ RETURNS integer LANGUAGE sql IMMUTABLE RETURN length(page_hashes) / 6 - 1;
 -- Starting a statement costs more than ten index probes. So PostgreSQL inlines the
 -- functions in SQL into one plan for a batch, and few prompts need the one in PL/pgSQL.
 
--- Returns whether the request has a bill, if it runs or has ended with one within the
--- lifetime.
+-- Returns whether the request has a bill, if it runs, or has one and has not expired.
 CREATE OR REPLACE FUNCTION find_recent_request(request_id text)
 RETURNS TABLE (has_bill boolean) LANGUAGE sql STABLE AS $$
   SELECT count_recorded_tokens(requests, streams) > 0 FROM streams JOIN requests USING (id)
   WHERE id = request_id AND (ended_at IS NULL OR (
-    count_recorded_tokens(requests, streams) > 0 AND ended_at >= now() - get_prefix_lifetime()))
+    count_recorded_tokens(requests, streams) > 0 AND (
+      ended_at > now() - get_prefix_lifetime()
+      OR ended_at > (SELECT cutoff_time FROM get_prefix_cutoff()))))
   OFFSET 0
 $$;
 
@@ -90,87 +100,128 @@ BEGIN
   RETURN (SELECT page_count FROM find_shared_pages(tenant, prompt_hashes, known_count, true));
 END $$;
 
--- Returns the longest key of the tenant that starts the first `max_count` tokens of
--- `prompt`. For each page, the greatest stem up to the prompt's shows by what they have
--- in common the longest one that can exist.
-CREATE OR REPLACE FUNCTION find_longest_key(
-  tenant bigint, prompt_hashes bytea, prompt bytea, max_count integer)
-RETURNS TABLE (key_hashes bytea, key_stem bytea, key_token_count integer)
+-- Returns the tenant's keys that start the first `max_count` tokens of `prompt`, from the
+-- longest to those in the page of `min_count`. Each probe finds the greatest stem that can
+-- still be one, and what that has in common with the prompt bounds the next probe.
+CREATE OR REPLACE FUNCTION list_prefix_keys(
+  tenant bigint, prompt_hashes bytea, prompt bytea, min_count integer, max_count integer)
+RETURNS TABLE (key_hashes bytea, key_stem bytea, stem_end integer)
 LANGUAGE sql STABLE AS $$
-  SELECT hashes, substr(bound, 1, 4 * stem_count), 64 * page + stem_count
-  FROM generate_series(max_count / 64, 0, -1) WITH ORDINALITY AS pages (page, number),
+  SELECT hashes, key.stem, 64 * page + length(key.stem) / 4
+  FROM generate_series(max_count / 64, min_count / 64, -1) AS page,
     LATERAL (
       SELECT substr(prompt_hashes, 6 * 128 * (page / 128) + 1, 6 * (page % 128 + 1)),
              substr(prompt, 256 * page + 1, least(4 * max_count - 256 * page, 256))
       OFFSET 0) AS bounds (hashes, bound),
     LATERAL (
-      SELECT stem FROM prompt_prefixes
-      WHERE tenant_id = tenant AND page_hashes = hashes AND stem <= bound
-      ORDER BY stem DESC LIMIT 1) AS greatest_row,
-    LATERAL (
-      SELECT stem_count
-      FROM generate_series(count_common_elements(greatest_row.stem, bound, 4), 0, -1)
-             WITH ORDINALITY AS stems (stem_count, number)
-      WHERE (SELECT true FROM prompt_prefixes
-             WHERE tenant_id = tenant AND page_hashes = hashes
-               AND stem = substr(bound, 1, 4 * stem_count) LIMIT 1)
-      ORDER BY number LIMIT 1) AS longest_stem
-  ORDER BY number LIMIT 1
+      WITH RECURSIVE probes (stem) AS (
+        (SELECT stem FROM prompt_prefixes
+         WHERE tenant_id = tenant AND page_hashes = hashes AND stem <= bound
+         ORDER BY stem DESC LIMIT 1)
+        UNION ALL
+        SELECT next_row.stem FROM probes, LATERAL (
+          SELECT stem FROM prompt_prefixes
+          WHERE tenant_id = tenant AND page_hashes = hashes AND stem < probes.stem
+            AND stem <= substr(bound, 1, 4 * count_common_elements(probes.stem, bound, 4))
+          ORDER BY stem DESC LIMIT 1) AS next_row)
+      SELECT stem FROM probes WHERE stem = substr(bound, 1, length(stem))) AS key
 $$;
 
--- Returns the recent requests whose prompt, without its suffix, starts `prompt`, as
--- PrefixMatch. It omits those that have ended and match at most `known_count` tokens, or
--- the paid ones of an earlier row. It visits them from the longest key on, which is given.
+-- Returns rows of the key that ends at `stem_end`. If `is_whole`, these are the newest
+-- whose suffix continues `prompt`. Otherwise they are the nearest whose suffix does so
+-- only in part, but beyond `known_count`.
+CREATE OR REPLACE FUNCTION list_key_rows(
+  tenant bigint, key_hashes bytea, key_stem bytea, stem_end integer, prompt bytea,
+  known_count integer, is_whole boolean)
+RETURNS SETOF prompt_prefixes LANGUAGE sql STABLE AS $$
+  -- The sizes are those of CountSuffixTokens().
+  SELECT prefixes.*
+  FROM generate_series(least(stem_end / 16, 4), least((stem_end + 4) / 16, 4)) AS suffix_count,
+    LATERAL (
+      SELECT * FROM prompt_prefixes
+      WHERE tenant_id = tenant AND page_hashes = key_hashes AND stem = key_stem
+        AND suffix = substr(prompt, 4 * stem_end + 1, 4 * suffix_count)
+      ORDER BY accepted_at DESC LIMIT 256) AS prefixes
+  WHERE is_whole
+  UNION ALL
+  SELECT prefixes.*
+  FROM (SELECT substr(prompt, 4 * stem_end + 1, 16),
+               substr(prompt, 4 * stem_end + 1, 4 * greatest(known_count + 1 - stem_end, 0))
+        OFFSET 0) AS bounds (own_suffix, low),
+    LATERAL (
+      (SELECT * FROM prompt_prefixes
+       WHERE tenant_id = tenant AND page_hashes = key_hashes AND stem = key_stem
+         AND suffix >= low AND suffix < own_suffix
+       ORDER BY suffix DESC LIMIT 256)
+      UNION ALL
+      (SELECT * FROM prompt_prefixes
+       WHERE tenant_id = tenant AND page_hashes = key_hashes AND stem = key_stem
+         AND suffix > own_suffix AND suffix < low || '\xffffffff'::bytea
+       ORDER BY suffix LIMIT 256)) AS prefixes
+  WHERE NOT is_whole AND stem_end + 3 > known_count
+    AND suffix <> substr(own_suffix, 1, length(suffix))
+$$;
+
+-- Returns the recent requests whose prompt, without its suffix, starts the first
+-- `max_count` tokens of `prompt`, as PrefixMatch. It omits those that have ended and match
+-- at most `known_count` tokens, or the paid ones of an earlier row. It visits every key,
+-- because the output of any shorter prompt can continue past a longer one.
 CREATE OR REPLACE FUNCTION match_earlier_prompts(
   item_number bigint, tenant bigint, prompt_hashes bytea, prompt bytea, known_count integer,
-  key bytea, stem_key bytea, stem_end integer)
+  max_count integer)
 RETURNS SETOF prefix_match LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  row_budget integer := 256;  -- Each 4 KiB that is returned counts as a row.
-  miss_budget integer := 8;  -- Of stems that have no row with a matching suffix.
-  hit_count CONSTANT integer := known_count;
-  is_last_group boolean := false;
+  is_whole boolean;
+  min_count integer := 0;
+  row_budget integer;  -- Of compared rows. Each 4 KiB that is returned counts as a row.
   other record;
   result prefix_match;
 BEGIN
-  LOOP
+  FOREACH is_whole IN ARRAY '{true, false}'::boolean[] LOOP
+    row_budget := 256;
     FOR other IN
-      SELECT id, suffix, choice_count, spooled_tokens, spooled_hash, state.*
-      FROM (SELECT * FROM prompt_prefixes
-            WHERE tenant_id = tenant AND page_hashes = key AND stem = stem_key
-            ORDER BY accepted_at DESC LIMIT row_budget) AS prefixes, LATERAL (
-        SELECT tokens || recent_tokens AS tokens, ended_at, lease_id, cached_tokens,
+      SELECT id, stem_end, suffix, choice_count, spooled_tokens, spooled_hash, state.*
+      FROM (SELECT stem_end, prefixes.*
+            FROM list_prefix_keys(tenant, prompt_hashes, prompt, min_count, max_count),
+              list_key_rows(tenant, key_hashes, key_stem, stem_end, prompt, known_count,
+                            is_whole) AS prefixes
+            LIMIT 2048) AS prefixes, LATERAL (
+        SELECT tokens, recent_tokens, ended_at, lease_id,
                count_recorded_tokens(requests, streams) AS recorded_count
-        FROM streams JOIN requests USING (id) WHERE id = prefixes.id OFFSET 0) AS state
-      -- The suffix must match entirely, or beyond `known_count`.
-      WHERE substr(suffix, 1, 4 * greatest(known_count + 1 - stem_end, 0))
-            = substr(prompt, 4 * stem_end + 1,
-                     least(length(suffix), 4 * greatest(known_count + 1 - stem_end, 0)))
+        FROM streams JOIN requests USING (id)
+        WHERE id = prefixes.id AND (
+          ended_at IS NULL OR ended_at > now() - get_prefix_lifetime()
+          OR ended_at > (SELECT cutoff_time FROM get_prefix_cutoff()))
+        OFFSET 0) AS state
     LOOP
-      EXIT WHEN row_budget <= 0;
-      row_budget := row_budget - 1;
-      CONTINUE WHEN other.ended_at < now() - get_prefix_lifetime();
       result := NULL;
+      result.prompt_tokens := other.stem_end + length(other.suffix) / 4;
+      CONTINUE WHEN known_count >= CASE
+        WHEN NOT is_whole THEN other.stem_end + count_common_elements(
+          other.suffix, substr(prompt, 4 * other.stem_end + 1, 16), 4)
+        WHEN other.ended_at IS NOT NULL THEN result.prompt_tokens + other.recorded_count END;
+      row_budget := row_budget - 1;
       result.item_number := item_number;
-      result.prompt_tokens := stem_end + length(other.suffix) / 4;
-      result.matched_tokens := stem_end + count_common_elements(
-        other.suffix || CASE WHEN other.choice_count = 1 THEN other.tokens ELSE '' END,
-        substr(prompt, 4 * stem_end + 1), 4);
+      result.matched_tokens := other.stem_end + count_common_elements(
+        other.suffix || CASE WHEN other.choice_count = 1
+                             THEN other.tokens || other.recent_tokens ELSE '' END,
+        substr(prompt, 4 * other.stem_end + 1), 4);
       result.recorded_tokens := other.recorded_count;
       IF other.ended_at IS NULL THEN
-        SELECT extract(epoch FROM now() - renewed_at + write_delay)
+        -- A renewal before a step back of the clock is not punctual.
+        SELECT abs(extract(epoch FROM now() - renewed_at)) + extract(epoch FROM write_delay)
           INTO result.renewal_age FROM leases
           WHERE id = other.lease_id
             AND NOT EXISTS (SELECT FROM replayed_leases WHERE lease_id = other.lease_id);
       END IF;
-      IF other.choice_count > 1 AND result.matched_tokens = result.prompt_tokens
-         AND length(prompt) / 4 > result.prompt_tokens AND (other.ended_at IS NULL
-           OR position(substr(prompt, 4 * result.prompt_tokens + 1, 4) IN other.tokens) > 0) THEN
-        result.tokens := other.tokens;
+      IF other.choice_count > 1 AND is_whole AND length(prompt) / 4 > result.prompt_tokens
+         AND (other.ended_at IS NULL OR position(substr(prompt, 4 * result.prompt_tokens + 1, 4)
+                                                 IN other.tokens || other.recent_tokens) > 0) THEN
+        result.tokens := other.tokens || other.recent_tokens;
         result.payload := read_payload(other.id);
         row_budget := row_budget - (length(result.tokens) + length(result.payload)) / 4096;
       END IF;
-      IF other.choice_count = 1 AND result.matched_tokens >= result.prompt_tokens
+      IF other.choice_count = 1 AND is_whole
          AND result.prompt_tokens + other.spooled_tokens
              BETWEEN result.matched_tokens + 1 AND length(prompt) / 4 THEN
         result.spooled_tokens := other.spooled_tokens;
@@ -180,21 +231,14 @@ BEGIN
          OR num_nonnulls(result.renewal_age, result.payload, result.spooled_hash) > 0 THEN
         RETURN NEXT result;
       END IF;
-      CONTINUE WHEN other.recorded_count = 0;
-      known_count := greatest(known_count, least(
-        result.matched_tokens, result.prompt_tokens + other.recorded_count - 1));
-      -- It has paid for a part of its prompt, so no earlier shorter one continues past
-      -- that, and a cache that still has this prompt has the later ones. A scored prompt
-      -- has no cached token, whatever was paid for.
-      is_last_group := is_last_group OR (
-        result.matched_tokens >= result.prompt_tokens AND hit_count >= result.prompt_tokens - 1
-        AND other.cached_tokens BETWEEN 1 AND result.prompt_tokens - 2);
+      IF other.recorded_count > 0 THEN
+        known_count := greatest(known_count, least(
+          result.matched_tokens, result.prompt_tokens + other.recorded_count - 1));
+      END IF;
+      EXIT WHEN row_budget <= 0 OR known_count >= length(prompt) / 4;
     END LOOP;
-    miss_budget := miss_budget - (NOT FOUND)::integer;
-    EXIT WHEN is_last_group OR row_budget <= 0 OR miss_budget = 0 OR stem_end = 0;
-    SELECT * INTO key, stem_key, stem_end
-      FROM find_longest_key(tenant, prompt_hashes, prompt, stem_end - 1);
-    EXIT WHEN NOT FOUND;
+    min_count := greatest(known_count - 2, 0);
+    EXIT WHEN min_count > max_count OR known_count >= length(prompt) / 4;
   END LOOP;
 END $$;
 
@@ -203,9 +247,11 @@ END $$;
 CREATE OR REPLACE FUNCTION match_prompt(
   item_number bigint, tenant bigint, prompt_hashes bytea, prompt bytea, known_count integer)
 RETURNS SETOF prefix_match LANGUAGE sql STABLE AS $$
-  SELECT result.* FROM find_longest_key(tenant, prompt_hashes, prompt, length(prompt) / 4),
-    match_earlier_prompts(item_number, tenant, prompt_hashes, prompt, known_count,
-                          key_hashes, key_stem, key_token_count) AS result
+  SELECT result.*
+  FROM (SELECT stem_end FROM list_prefix_keys(tenant, prompt_hashes, prompt, 0, length(prompt) / 4)
+        LIMIT 1) AS longest_key,
+    match_earlier_prompts(item_number, tenant, prompt_hashes, prompt, known_count, stem_end)
+      AS result
   UNION ALL
   SELECT item_number, prompt_count, matched_count, recorded_count, renewal_age,
          NULL, NULL, NULL, NULL
@@ -219,12 +265,12 @@ RETURNS SETOF prefix_match LANGUAGE sql STABLE AS $$
   WHERE matched_count IS NOT NULL
 $$;
 
--- Deletes the rows of the requests that ended a lifetime ago, except those that can be
+-- Deletes the rows of the requests that have expired, except those that can be
 -- resumed. All rows are deleted with their payload at the latest.
 CREATE OR REPLACE FUNCTION expire_prefixes(row_limit integer)
 RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE
-  end_time timestamptz := now() - get_prefix_lifetime();
+  end_time timestamptz := (SELECT cutoff_time FROM get_prefix_cutoff());
   start_time timestamptz := (SELECT least(ended_at, end_time) FROM prefix_expiry);
   ids text[];
   last_time timestamptz;

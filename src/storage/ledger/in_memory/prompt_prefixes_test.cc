@@ -97,12 +97,18 @@ class PromptPrefixTest : public ContractFixture {
     return counts;
   }
 
-  // Moves the end of all requests into the past.
+  // Moves the end of all requests, and of the last outage, into the past. A
+  // later stall of the test does not count as an outage.
   void AgeRequests(const std::string& interval) {
     ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
     ASSERT_OK(connection.ExecuteScript(
-        "UPDATE streams SET ended_at = ended_at - interval '" + interval +
-        "'"));
+        "CREATE OR REPLACE FUNCTION is_outage(last_renewal_time timestamptz) "
+        "  RETURNS boolean LANGUAGE sql STABLE "
+        "  RETURN now() - last_renewal_time > interval '3 min'; "
+        "UPDATE availability SET start_time = now() - interval '1 day', "
+        "  last_renewal_time = now(); "
+        "UPDATE streams SET ended_at = ended_at - interval '" +
+        interval + "'"));
   }
 
   bool WaitForRowCount(int64_t row_count) {
@@ -154,6 +160,47 @@ TEST_F(PromptPrefixTest, BranchesAndScoredPromptsDoNotHideAnOutput) {
   SettleOutput(Accept(*gateway_, scored), {1});
 
   EXPECT_EQ(CountPaidTokens(JoinTokens(prompt, MakeTokens(310))), 499);
+}
+
+TEST_F(PromptPrefixTest, PromptsThatEndInsideAnOutputDoNotHideIt) {
+  StartGateway(Backend::kPostgres);
+  const Tokens prompt = DrawTokens(200);
+  SettleOutput(AcceptPrompt(prompt), MakeTokens(300));
+  for (int length = 10; length < 40; ++length) {
+    const Tokens branch = JoinTokens(MakeTokens(length), {7, 7, 7, 7});
+    SettleOutput(AcceptPrompt(JoinTokens(prompt, branch)), {1});
+  }
+
+  EXPECT_EQ(CountPaidTokens(JoinTokens(prompt, MakeTokens(310))), 499);
+}
+
+TEST_F(PromptPrefixTest, PromptsWithOtherLastTokensDoNotHideAnOutput) {
+  StartGateway(Backend::kPostgres);
+  const Tokens prompt = DrawTokens(200);
+  SettleOutput(AcceptPrompt(prompt), MakeTokens(30));
+  Tokens sibling = prompt;
+  for (sibling.back() = 1000; sibling.back() < 1260; ++sibling.back())
+    AcceptPrompt(sibling);
+
+  EXPECT_EQ(CountPaidTokens(JoinTokens(prompt, MakeTokens(40))), 229);
+}
+
+TEST_F(PromptPrefixTest, KnownLongerPromptDoesNotHideALaterOutput) {
+  StartGateway(Backend::kPostgres);
+  const Tokens prompt = DrawTokens(200);
+  SettleOutput(AcceptPrompt(Tokens(prompt.begin(), prompt.end() - 50)), {7});
+  SettleOutput(AcceptPrompt(JoinTokens(prompt, MakeTokens(1))), {7});
+  const Ownership ownership = AcceptPrompt(prompt);
+  PrefixQuery query = MakeQuery(JoinTokens(prompt, MakeTokens(50)));
+  query.known_token_count = 201;
+
+  EXPECT_EQ(std::ranges::count_if(FindMatches(query),
+                                  [](const PrefixMatch& match) {
+                                    return match.renewal_age.has_value();
+                                  }),
+            1);
+  SettleOutput(ownership, MakeTokens(40));
+  EXPECT_EQ(CountPaidTokens(query), 239);
 }
 
 TEST_F(PromptPrefixTest, CountsOnlyRecordedDeliveries) {
@@ -286,6 +333,30 @@ TEST_F(PromptPrefixTest, ExpiresFiveMinutesAfterItsLastEnd) {
                {1, 2}, RequestStatus::kFailed);
   EXPECT_EQ(CountPaidTokens(JoinTokens(failed, {1, 2})), 201);
   AgeRequests("1 hour");
+  EXPECT_TRUE(WaitForRowCount(0));
+}
+
+TEST_F(PromptPrefixTest, ForwardClockStepExpiresNothing) {
+  StartGateway(Backend::kPostgres);
+  const Tokens prompt = DrawTokens(200);
+  SettleOutput(AcceptPrompt(prompt), MakeTokens(30));
+  AgeRequests("2 min");
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  const auto expect_paid_history = [&] {
+    ASSERT_OK(connection.ExecuteScript("SELECT expire_prefixes(10)"));
+    EXPECT_EQ(CountPaidTokens(JoinTokens(prompt, MakeTokens(40))), 229);
+    EXPECT_EQ(CountPaidTokens(Tokens(prompt.begin(), prompt.end() - 50)), 128);
+  };
+
+  ASSERT_OK(connection.ExecuteScript(
+      "UPDATE availability SET last_renewal_time = now() - interval '4 min'; "
+      "UPDATE streams SET ended_at = ended_at - interval '4 min'; "
+      "SELECT expire_prefixes(10)"));
+
+  expect_paid_history();
+  ASSERT_OK(connection.ExecuteScript("SELECT record_availability()"));
+  expect_paid_history();
+  AgeRequests("5 min");
   EXPECT_TRUE(WaitForRowCount(0));
 }
 
