@@ -148,6 +148,10 @@ void TokenSource::StartGeneration(wire::StartReason reason) {
       static_cast<ChoiceGenerator::Observer&>(*this));
 }
 
+void TokenSource::RefundUsedCalls() {
+  if (quota_) quota_->UseCalls(-std::exchange(used_call_count_, 0));
+}
+
 void TokenSource::Release() {
   cached_token_lookup_.reset();
   quota_.reset();
@@ -197,10 +201,7 @@ void TokenSource::HandleAdmission(int cached_token_count) {
 void TokenSource::HandleCachedTokenCount(absl::StatusOr<int> token_count) {
   cached_token_lookup_.reset();
   has_ledger_failed_ = !token_count.ok();
-  if (has_ledger_failed_) {
-    quota_->UseCalls(-used_call_count_);  // A refusal costs no quota.
-    return HandleGenerationFailure(token_count.status());
-  }
+  if (has_ledger_failed_) return HandleGenerationFailure(token_count.status());
   cached_token_count_ = *token_count;
   on_change_();
 }

@@ -51,6 +51,9 @@ class TokenSource : private ChoiceGenerator::Observer {
   void Pause();
   void Continue();
 
+  // Makes Release() also return the calls that a new request has used.
+  void RefundUsedCalls();
+
   // Stops and releases the quota. PublishPrefix() stays effective
   // as in Generation::Stop().
   void Release();

@@ -8,6 +8,8 @@
 
 **Fix.** A failed lookup refunds the prefill and the tokens generated meanwhile. A first attempt only described the charge in the manual, which weakened a promise.
 
+The other prompts of an array still kept their charge (the third core tester, a model). Now every request that is refused for a fault of the service before it is recorded gets the refund.
+
 **Cost.** The orchestrator's work during the wait of 4 s is charged to nobody. It still holds a stream slot.
 
 **Test.** `test_refused_next_turn_uses_no_quota`.
