@@ -21,7 +21,7 @@ since `streams` has it: once an earlier prompt is found, its recorded tokens are
 including a relay or a resume through a gateway of 0.8.0, is covered without knowing of the index.
 
 - The key omits the last four tokens of a prompt, which can merge with the answer in text.
-- The search goes from the longest earlier prompt to the shortest, and stops at one that has paid for part of itself. A turn of a long conversation thus reads one row.
+- The search goes from the longest earlier prompt to the shortest. At first it stopped at one that had paid for part of itself; it now visits [every key](#every-key).
 - Hashes are SHA-256, cut to 6 bytes, and start from the model. With a hash that a tenant could invert, it could make any prompt free. A birthday collision takes about 2^25 hashes for each page,
   as the chain uses the full digests, and gives one page of the tenant's for the price of another. The tenant is a column of the index, because a restore can change its id.
 - With `n`, the ledger has the choices' tokens in one sequence, and only the tokenizer knows where each ends. The gateway splits them.
@@ -99,3 +99,21 @@ In the runs without next turns, the accept with its lookup had a p99 of 136, 182
 **The wait for a bill** does not reach `peak`: it needs a prompt that begins with the whole prompt of a running request, and 60% of each is random. A shared prefix waits [at most 0.3 s](../bugs/ledger/repeated-prompt-billed-again.md), and rarely. That follows from the workload's code, and was not measured.
 
 **More than 256 answers to one prompt.** With a limit of 8,192, the oldest of 4,097 answers was found, but the request took 57 to 77 ms instead of 25 to 44. Every repeat of a popular prompt would cost the primary that much, so the limit stays. A fix needs an index of the outputs, which is a write for each request.
+
+## Every key
+
+Each early end of the search [hid a paid answer](../bugs/serving/lookup-ends-too-early.md), so it now lists all keys of a prompt in one statement. The probes grow with the prompt's length, and the rows have fixed limits.
+The figures are the least of 100 calls of `match_prompt()`, with both versions running at once on busy cores. Other runs differed by up to 60%.
+
+| Lookup | With a cache hit: before, after | Without one |
+|---|---|---|
+| A first turn of 1,172 tokens with a paid system prompt | 84, 104 µs | 111, 134 µs |
+| A second turn | 89, 212 µs | 158, 230 µs |
+| A fifth turn | 96, 229 µs | 304, 235 µs |
+| Turn 61, of 3,860 tokens | 122, 1,151 µs | 3,724, 915 µs |
+| A second turn after 241 answers to its first prompt | 1,728, 1,464 µs | 1,358, 1,672 µs |
+
+At 1,650 requests/s with 40% of next turns, that computes to 0.1 cores more, or 4% of the primary's time. No soak was run.
+
+For over 256 answers to one prompt, an index of outputs was considered again: maintenance would add the first 400 tokens of each ended output to its row, and a lookup would compare its two neighbors.
+That is an update of two indexes for each request, and misses outputs with `n`, late deliveries, and outputs that differ only after those tokens. It was not built.

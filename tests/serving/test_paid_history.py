@@ -13,6 +13,7 @@ from harness.ledger import get_ledger
 from harness.load import (NO_ADMISSION_LIMITS, freeze_processes, kill_processes, wait_for_record,
                           wait_for_status)
 from harness.program import wait_until
+from harness.replication import open_session
 
 BODY = {"max_tokens": 40, "ignore_eos": True, "seed": 1, "return_token_ids": True}
 PROMPT = list(range(300, 500))
@@ -157,8 +158,7 @@ def test_next_turn_is_refused_until_a_paused_gateway_commits_its_bill(start_clus
     assert get_cached_count(send_turn(client, history + MESSAGE)) >= len(history) - 1
 
 
-@pytest.mark.parametrize("is_array", [False, pytest.param(True, marks=mark_known_issue(
-    "only the prompt whose lookup failed is refunded"))])
+@pytest.mark.parametrize("is_array", [False, True])
 def test_refused_next_turn_uses_no_quota(start_cluster, is_array):
     cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
                             orchestrator_flag=NO_ADMISSION_LIMITS)
@@ -178,8 +178,7 @@ def test_refused_next_turn_uses_no_quota(start_cluster, is_array):
 
     stream.close()
     assert refusal.parse_json(503)["error"]["code"] == "ledger_unavailable"
-    with check_known_issue():
-        assert response.status == 200
+    assert response.status == 200
 
 
 def test_history_is_paid_once_after_a_restore_that_renumbers_its_tenant(start_cluster, dump_file):
@@ -222,6 +221,29 @@ def open_slow_stream(start_cluster):
     cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
                             orchestrator_flag=NO_CACHE_FLAGS)
     return cluster, cluster.make_client().open_stream(BODY | {"prompt": PROMPT, "max_tokens": 3000})
+
+
+def test_locked_request_delays_only_its_own_next_turn(start_cluster):
+    cluster, stream = open_slow_stream(start_cluster)
+    client = cluster.make_client(gateway=1)
+    ledger, other_prompt = get_ledger(cluster), [7] * 100
+    connection = cluster.make_client().send_request(
+        "POST", "/v1/completions", BODY | {"prompt": other_prompt, "max_tokens": 3000})
+    wait_until(lambda: ledger.run_sql("SELECT count(*) FROM requests") == ["2"], "the accepts")
+
+    with open_session(ledger.url) as session:
+        [recorded_count] = session.run_sql(
+            "BEGIN; SELECT length(tokens || recent_tokens) / 4 FROM streams "
+            f"WHERE id = '{stream.request_id}' FOR UPDATE")
+        history = PROMPT + stream.read_tokens(int(recorded_count) + 2).token_ids
+        statuses = [send_turn(client, prompt + MESSAGE).status
+                    for prompt in (history, other_prompt)]
+
+    assert statuses == [503, 200]
+    response = wait_for_status(client, {"prompt": history + MESSAGE, "max_tokens": 1}, 200)
+    assert get_cached_count(response) >= len(history) - 1
+    stream.close()
+    connection.close()
 
 
 @mark_known_issue("a spool has only the hash of all delivered tokens")

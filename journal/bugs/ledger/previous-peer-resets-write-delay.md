@@ -6,6 +6,4 @@
 
 **Fix.** Without the argument, the lag grows by the time since the last renewal.
 
-**Still open,** from the same review: the lag is one value for a gateway. While a session holds a lock on one request, next turns of its other streams get 503. The renewal would have to name the locked requests.
-
 **Test.** `test_renewal_through_a_previous_gateway_keeps_the_write_delay`.

@@ -460,6 +460,69 @@ TEST_F(GrantTest, KnownIssueReleasesTheGrantOfALostDisk) {
                           "ReadCommittedCalls");
 }
 
+TEST_F(GrantTest, KnownIssueReplayedCopyOfACutOffSpoolKeepsTheCap) {
+  const Ownership cut_off = *AcceptOne().ownership;
+  ASSERT_EQ(Renew(cut_off, {0, 50, 50}).token_count(), 50);
+  ASSERT_OK(connection_->ExecuteScript(fmt::format(
+      R"(SELECT renew_lease({0}), record_replayed_lease({0});
+         UPDATE availability SET start_time = now() - interval '1 hour';
+         UPDATE leases SET renewed_at = now() - interval '4 s';
+         SELECT expire_leases('12 s', 10))",
+      kGrantLeaseId)));
+  const Claim other = AcceptOne();
+  const int token_count =
+      RenewUntilDenied(other.ownership.value(), other.grant.token_count);
+
+  Report(*other.ownership, token_count, "failed");
+  Report(cut_off, 50, "completed");
+
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LT(ReadMonthlyCalls().second, cap_ + CountCalls(1)),
+      "ReadMonthlyCalls");
+}
+
+TEST_F(GrantTest, KnownIssueReplayedCopyOfASpoolMakesNoUsageFinal) {
+  const Ownership owner = *AcceptOne().ownership;
+  ASSERT_OK(connection_->ExecuteScript(fmt::format(
+      R"(SELECT renew_lease({0}), record_replayed_lease({0});
+         UPDATE streams SET is_cancel_requested = true;
+         SELECT end_without_owner(streams) FROM streams)",
+      kGrantLeaseId)));
+  const int64_t final_count = QueryInteger(
+      "SELECT count(*) FROM requests WHERE is_usage_final(id, status)");
+
+  Report(owner, 1, "cancelled");
+
+  ASSERT_EQ(QueryInteger("SELECT billed_tokens FROM requests"), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(final_count, 0), "final_count");
+}
+
+TEST_F(GrantTest, KnownIssueLateReportOfAResumedRequestKeepsTheCap) {
+  const Ownership lost = *AcceptOne().ownership;
+  ASSERT_EQ(Renew(lost, {0, 50, 50}).token_count(), 50);
+  const Ownership successor = *TakeOverOne(lost.request_id).ownership;
+  Renew(successor, {0, 1, 1});
+  ASSERT_OK(connection_->ExecuteScript(R"(
+    UPDATE grants SET renewed_at = now() - interval '2 hours';
+    SELECT expire_grants('1 hour', 10);
+    UPDATE requests SET created_time = created_time - 2;
+    UPDATE usage_detail SET final_time = extract(epoch FROM now()) - 1)"));
+  const Claim other = AcceptOne();
+  const int token_count =
+      RenewUntilDenied(other.ownership.value(), other.grant.token_count);
+  Report(*other.ownership, token_count, "failed");
+
+  Report(lost, 50, "failed");
+  Report(successor, 1, "failed");
+
+  const Period month{
+      .end_time = QueryInteger("SELECT get_month_bound(get_month_start(), 1)")};
+  const int64_t month_calls =
+      ReadUsage(*connection_, tenant_id_, month).value().expert_calls;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(month_calls, cap_ + CountCalls(1)),
+                          "month_calls");
+}
+
 TEST_F(GrantTest, ReplayReleasesGrantsOnlyIfTheRenewalsEndedWithIt) {
   Renew(*AcceptOne().ownership, {0, 50, 50});
   const auto expire_after_replay = [&](int replay_age_seconds,

@@ -108,13 +108,14 @@ absl::StatusOr<wire::OwnerReply> PollNotices(Connection& connection,
       .AddArray(call.handled_notice_ids())
       .Add(call.should_renew_lease())
       .Add(call.peer_address())
-      .Add(call.write_delay_seconds());
+      .Add(call.write_delay_seconds())
+      .AddArray(call.locked_request_ids());
   ASSIGN_OR_RETURN(
       const Result result,
       connection.Execute(
           "SELECT id, request_id, epoch, is_superseded, NOT EXISTS "
           "(SELECT FROM streams WHERE streams.id = request_id) "
-          "FROM poll_notices($1, $2, $3, $4, $5)",
+          "FROM poll_notices($1, $2, $3, $4, $5, $6)",
           parameters));
   wire::OwnerReply reply;
   for (int index = 0; index < result.GetRowCount(); ++index) {

@@ -18,6 +18,8 @@ constexpr Duration kMaxRenewalInterval = std::chrono::seconds(1);
 // A renewal that is this late makes the gateway unhealthy.
 constexpr Duration kMaxRenewalDelay = std::chrono::seconds(2);
 constexpr Duration kLockRetryInterval = std::chrono::milliseconds(100);
+// Bounds the size of a renewal. More locked requests delay all next turns.
+constexpr size_t kMaxNamedLockCount = 64;
 constexpr Duration kMaxIncompleteSettlementTimeout = std::chrono::seconds(10);
 
 int GetEndPosition(const wire::RequestProgress& item) {
@@ -243,15 +245,12 @@ void RequestOwner::WriteBatch() {
   const auto batch = std::make_shared<const wire::OwnerCall>(TakeBatch(now));
   is_writing_ = true;
   channel_.Call(batch, [this, batch, now](const auto& reply) {
-    if (reply.ok() && batch->progress_size() < kMaxBatchSize &&
-        reply->locked_indices().empty() && !HasLockedRequests(now)) {
-      written_time_ = now;
-    }
-    FinishBatch(*batch, reply);
+    FinishBatch(*batch, now, reply);
   });
 }
 
 void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
+                               TimePoint start_time,
                                const absl::StatusOr<wire::OwnerReply>& reply) {
   has_write_failed_ = !reply.ok();
   may_have_notice_ = !reply.ok() || !reply->has_no_notice();
@@ -275,12 +274,20 @@ void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
   // Other checkpoints, and retries, wait for the next tick.
   const bool has_backlog = batch.progress_size() == kMaxBatchSize;
   if (has_backlog) pacer_.SkipInterval();
+  if (reply.ok() && !has_backlog) AdvanceWrittenTime(start_time);
   if (reply.ok() && may_have_notice_) Poll(Clock::now());
   if (reply.ok() && (has_backlog || has_urgent_write_)) WriteBatch();
 }
 
+void RequestOwner::AdvanceWrittenTime(TimePoint time) {
+  if (locked_keys_.size() > kMaxNamedLockCount) return;
+  written_time_ = time;
+  unwritten_keys_ = locked_keys_;
+}
+
 void RequestOwner::DeferLockedItem(const wire::RequestProgress& item) {
   last_lock_time_ = Clock::now();
+  locked_keys_.insert(GetKey(item));
   OwnedRequest& request = requests_.at(GetKey(item));
   if (item.has_status()) {
     locked_settlements_.push_back(GetKey(item));
@@ -300,6 +307,7 @@ void RequestOwner::ConfirmProgress(const wire::RequestProgress& item,
                                    absl::StatusOr<Outcome> outcome) {
   const auto entry = requests_.find(GetKey(item));
   OwnedRequest& request = entry->second;
+  locked_keys_.erase(entry->first);
   std::vector<CommitCallback> due_callbacks;
   for (CommitCallback& callback : std::exchange(request.commit_callbacks, {})) {
     (callback.token_count <= GetEndPosition(item) ? due_callbacks
@@ -340,8 +348,7 @@ void RequestOwner::ReleaseUnknownRecords(size_t record_count) {
 }
 
 void RequestOwner::Poll(TimePoint now) {
-  if (!is_writing_ && !HasDueWrite(now) && !HasLockedRequests(now))
-    written_time_ = now;
+  if (!is_writing_ && !HasDueWrite(now)) AdvanceWrittenTime(now);
   const bool should_renew = channel_.GetRenewalAge(now) >= renewal_interval_;
   // A batch reports whether there is a notice, which saves a transaction.
   const bool needs_notices =
@@ -354,6 +361,8 @@ void RequestOwner::Poll(TimePoint now) {
   if (should_renew) {
     call->set_peer_address(peer_address_);
     call->set_write_delay_seconds(ToSeconds(now - written_time_));
+    for (const Key& key : unwritten_keys_)
+      call->add_locked_request_ids(key.first);
   }
   channel_.Call(call, [this](const absl::StatusOr<wire::OwnerReply>& reply) {
     is_polling_ = false;

@@ -112,8 +112,9 @@ class RequestOwner {
   wire::OwnerCall TakeBatch(TimePoint now);
   bool HasDueWrite(TimePoint now) const;
   void WriteBatch();
-  void FinishBatch(const wire::OwnerCall& batch,
+  void FinishBatch(const wire::OwnerCall& batch, TimePoint start_time,
                    const absl::StatusOr<wire::OwnerReply>& reply);
+  void AdvanceWrittenTime(TimePoint time);
   void DeferLockedItem(const wire::RequestProgress& item);
   void ConfirmProgress(const wire::RequestProgress& item,
                        absl::StatusOr<Outcome> outcome);
@@ -135,8 +136,10 @@ class RequestOwner {
   std::deque<Key> settlement_queue_;
   std::vector<Key> locked_settlements_;  // Queued again at the next tick.
   TimePoint last_lock_time_;
-  TimePoint written_time_ =
-      Clock::now();  // All writes due by then are committed.
+  std::set<Key> locked_keys_;  // A lock has deferred their last write.
+  // All writes due by then are committed, except those of `unwritten_keys_`.
+  TimePoint written_time_ = Clock::now();
+  std::set<Key> unwritten_keys_;
   std::set<std::pair<TimePoint, Key>> checkpoint_queue_;  // By checkpoint_time.
   std::set<std::pair<TimePoint, Key>> settlement_deadlines_;
   std::vector<SpoolRecord> unknown_records_;

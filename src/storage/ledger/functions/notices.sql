@@ -10,7 +10,8 @@ END $$;
 -- other notices.
 CREATE OR REPLACE FUNCTION poll_notices(
   owner_lease_id bigint, handled_ids bigint[], should_renew boolean,
-  address text DEFAULT '', delay_seconds double precision DEFAULT NULL)
+  address text DEFAULT '', delay_seconds double precision DEFAULT NULL,
+  locked_ids text[] DEFAULT NULL)
 RETURNS SETOF notices LANGUAGE plpgsql AS $$
 BEGIN
   IF should_renew THEN
@@ -21,7 +22,8 @@ BEGIN
     END IF;
     PERFORM renew_lease(owner_lease_id);
     UPDATE leases SET peer_address = coalesce(nullif(address, ''), peer_address),
-        write_delay = coalesce(delay_seconds * interval '1 s', write_delay)
+        write_delay = coalesce(delay_seconds * interval '1 s', write_delay),
+        locked_request_ids = coalesce(locked_ids, locked_request_ids)
       WHERE id = owner_lease_id;
   END IF;
   DELETE FROM notices WHERE lease_id = owner_lease_id AND id = ANY (handled_ids);

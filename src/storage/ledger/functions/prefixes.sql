@@ -114,10 +114,12 @@ LANGUAGE sql STABLE AS $$
              substr(prompt, 256 * page + 1, least(4 * max_count - 256 * page, 256))
       OFFSET 0) AS bounds (hashes, bound),
     LATERAL (
+      SELECT stem FROM prompt_prefixes
+      WHERE tenant_id = tenant AND page_hashes = hashes AND stem <= bound
+      ORDER BY stem DESC LIMIT 1) AS greatest_row,
+    LATERAL (
       WITH RECURSIVE probes (stem) AS (
-        (SELECT stem FROM prompt_prefixes
-         WHERE tenant_id = tenant AND page_hashes = hashes AND stem <= bound
-         ORDER BY stem DESC LIMIT 1)
+        SELECT greatest_row.stem
         UNION ALL
         SELECT next_row.stem FROM probes, LATERAL (
           SELECT stem FROM prompt_prefixes
@@ -208,11 +210,15 @@ BEGIN
         substr(prompt, 4 * other.stem_end + 1), 4);
       result.recorded_tokens := other.recorded_count;
       IF other.ended_at IS NULL THEN
-        -- A renewal before a step back of the clock is not punctual.
-        SELECT abs(extract(epoch FROM now() - renewed_at)) + extract(epoch FROM write_delay)
+        -- No renewal is punctual for a locked request, or before a step back of the clock.
+        SELECT CASE WHEN other.id = ANY (locked_request_ids) THEN 3600
+                    ELSE abs(extract(epoch FROM now() - renewed_at))
+                         + extract(epoch FROM write_delay) END
           INTO result.renewal_age FROM leases
-          WHERE id = other.lease_id
-            AND NOT EXISTS (SELECT FROM replayed_leases WHERE lease_id = other.lease_id);
+          WHERE id = other.lease_id AND NOT EXISTS (
+            -- If the renewals continue, only a copy of the spool was replayed.
+            SELECT FROM replayed_leases
+            WHERE lease_id = other.lease_id AND renewed_at < replayed_at + interval '3 s');
       END IF;
       IF other.choice_count > 1 AND is_whole AND length(prompt) / 4 > result.prompt_tokens
          AND (other.ended_at IS NULL OR position(substr(prompt, 4 * result.prompt_tokens + 1, 4)

@@ -294,6 +294,20 @@ TEST_F(PromptPrefixTest, SpoolProvesAnOutputWhoseTokensWereNeverCommitted) {
   EXPECT_EQ(CountPaidTokens(next_turn), 210);
 }
 
+TEST_F(PromptPrefixTest, OwnerThatRenewsAfterAReplayOfItsSpoolIsAwaited) {
+  StartGateway(Backend::kPostgres);
+  const PrefixQuery query = MakeQuery(DrawTokens(200));
+  AcceptPrompt(query.prompt);
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+
+  ASSERT_OK(connection.ExecuteScript(
+      "SELECT renew_lease(lease_id), record_replayed_lease(lease_id) "
+      "FROM streams; "
+      "UPDATE replayed_leases SET replayed_at = now() - interval '1 min'"));
+
+  EXPECT_TRUE(FindMatches(query).at(0).renewal_age);
+}
+
 TEST_F(PromptPrefixTest, OtherTenantsAndModelsShareNothing) {
   StartGateway(Backend::kPostgres);
   const PrefixQuery query = MakeQuery(DrawTokens(200));
