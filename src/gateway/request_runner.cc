@@ -172,7 +172,7 @@ void RequestRunner::Settle(int delivered_count,
                            const std::optional<ApiError>& error) {
   // A refusal costs no quota, even if another prompt of the array caused it.
   if (error && IsServiceFault(*error) && !is_recorded())
-    source_.RefundUsedCalls();
+    source_.RefundAdmittedCalls();
   Dispatch(ownership::ResponseEnded{delivered_count, error});
   if (const auto slot = lookup_slot_.lock())
     slot->emplace(context_.quotas, tenant_id_);

@@ -96,6 +96,21 @@ TEST_F(RequestRunnerTest, RequestRefusedDuringItsAcceptIsNotRecorded) {
   EXPECT_EQ(WaitForEnd(Send("GET", "/v1/usage")).GetBodyField("/requests"), 0);
 }
 
+// A peer that loses this gateway refunds only what is reported as unused.
+TEST_F(RequestRunnerTest, CallsStayReservedUntilTheAccept) {
+  OpenTransaction lock(ledger_url_, "LOCK payloads IN SHARE MODE");
+  FakeExchange& client = StartStream(4);
+  WaitUntil([this] { return ledger_->HasPendingWrites(); });
+
+  const QuotaReport report = quotas_.TakeReports().at(0);
+  EXPECT_EQ(report.expert_call_delta, CountCalls(4));
+  EXPECT_EQ(report.unused_call_count, CountCalls(4));
+
+  lock.Commit();
+  EXPECT_EQ(WaitForEnd(client).events().size(), 4);
+  EXPECT_EQ(quotas_.TakeReports().at(0).expert_call_delta, 0);
+}
+
 TEST_F(RequestRunnerTest, RecordHasTheErrorOfItsStream) {
   orchestrator_->SetTokenLimit(1);
   for (const ApiError& error :

@@ -54,7 +54,13 @@ void TokenSource::AcquireSlots(int slot_count) {
   quota_->SetSlotCount(slot_count);
 }
 
+void TokenSource::UseAdmittedCalls() {
+  if (quota_ && admitted_call_count_) quota_->UseCalls(*admitted_call_count_);
+  admitted_call_count_.reset();
+}
+
 void TokenSource::MarkOwned() {
+  UseAdmittedCalls();
   owned_hash_ = HashRequestId(content_.header.id);
   if (quota_) quota_->SetOwnedRequest(owned_hash_);
 }
@@ -76,6 +82,7 @@ void TokenSource::LoadRecordedTokens(std::span<const TokenId> recorded_tokens,
   Pause();
   failure_ = absl::OkStatus();
   has_ledger_failed_ = false;
+  UseAdmittedCalls();
   if (quota_) quota_->SetUnusedCalls(0);
   cached_token_count_ = cached_token_count;
   start_position_ = start_position;
@@ -148,12 +155,9 @@ void TokenSource::StartGeneration(wire::StartReason reason) {
       static_cast<ChoiceGenerator::Observer&>(*this));
 }
 
-void TokenSource::RefundUsedCalls() {
-  if (quota_) quota_->UseCalls(-std::exchange(used_call_count_, 0));
-}
-
 void TokenSource::Release() {
   cached_token_lookup_.reset();
+  UseAdmittedCalls();
   quota_.reset();
   KeepUncommittedTokens();
   SetGenerating(false);
@@ -188,9 +192,9 @@ SampledToken TokenSource::GetToken(int position) const {
 
 void TokenSource::HandleAdmission(int cached_token_count) {
   // The quota counts the work that runs, whatever the bill.
-  used_call_count_ = CountPrefillCalls(cached_token_count);
-  quota_->UseCalls(used_call_count_);
-  if (cached_token_count > 0) quota_->SetUnusedCalls(EstimateDecodeCalls());
+  admitted_call_count_ = CountPrefillCalls(cached_token_count);
+  if (cached_token_count > 0)
+    quota_->SetUnusedCalls(*admitted_call_count_ + EstimateDecodeCalls());
   if (!CachedTokenLookup::IsNeeded(content_.generation, cached_token_count))
     return HandleCachedTokenCount(cached_token_count);
   cached_token_lookup_.emplace(
@@ -227,8 +231,11 @@ void TokenSource::HandleTokens(std::span<SampledToken> tokens, bool is_last) {
     }
   }
   metrics.completion_tokens.Increment();
-  quota_->UseCalls(calls_per_token_);
-  used_call_count_ += calls_per_token_;
+  if (admitted_call_count_) {
+    *admitted_call_count_ += calls_per_token_;
+  } else {
+    quota_->UseCalls(calls_per_token_);
+  }
   if (tokens.empty()) return;
   for (SampledToken& token : tokens) {
     tokens_.push_back(token.token);

@@ -51,8 +51,8 @@ class TokenSource : private ChoiceGenerator::Observer {
   void Pause();
   void Continue();
 
-  // Makes Release() also return the calls that a new request has used.
-  void RefundUsedCalls();
+  // Makes Release() also return the calls of a new request without a claim.
+  void RefundAdmittedCalls() { admitted_call_count_.reset(); }
 
   // Stops and releases the quota. PublishPrefix() stays effective
   // as in Generation::Stop().
@@ -103,6 +103,7 @@ class TokenSource : private ChoiceGenerator::Observer {
   void SetGenerating(bool is_generating);
   int64_t CountPrefillCalls(int cached_token_count) const;
   int64_t EstimateDecodeCalls() const;
+  void UseAdmittedCalls();
   void KeepUncommittedTokens();
   void UpdateLatencyLimits();
   void HandleCachedTokenCount(absl::StatusOr<int> token_count);
@@ -122,7 +123,9 @@ class TokenSource : private ChoiceGenerator::Observer {
   std::optional<QuotaReservation> quota_;
   std::optional<RequestHash> owned_hash_;
   bool is_replay_charged_ = false;  // In full, until its admission.
-  int64_t used_call_count_ = 0;     // Since the admission of a new request.
+  // Of a new request, from its admission to its claim. They stay reserved, so
+  // that a peer which is cut off before a refusal refunds them too.
+  std::optional<int64_t> admitted_call_count_;
   PromptGroup group_;
   std::optional<ChoiceGenerator> generation_;
   std::vector<TokenId> tokens_;

@@ -10,6 +10,9 @@
 
 The other prompts of an array still kept their charge (the third core tester, a model). Now every request that is refused for a fault of the service before it is recorded gets the refund.
 
+The tester's script still failed after that. The paused gateway woke, read the charge from a connection that had been closed before the refund, and passed its debt to the others.
+So the calls now stay in the reservation until the claim, and a gateway refunds the reservations of a peer that it loses.
+
 **Cost.** The orchestrator's work during the wait of 4 s is charged to nobody. It still holds a stream slot.
 
-**Test.** `test_refused_next_turn_uses_no_quota`.
+**Tests.** `test_refused_next_turn_uses_no_quota` and `RequestRunnerTest.CallsStayReservedUntilTheAccept`.
