@@ -181,6 +181,21 @@ def test_refused_next_turn_uses_no_quota(start_cluster, is_array):
     assert response.status == 200
 
 
+@mark_known_issue("the prefill has started, and a refund would make that work free at any rate")
+def test_request_that_its_accept_refuses_uses_no_quota(start_cluster):
+    cluster = start_cluster(gateway_flag="--max-tenant-payload-size=3000",
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.create_tenant(expert_calls_per_second=5000)
+    storage_error = wait_for_status(client, {"prompt": [1], "max_tokens": 1}, 429).parse_json(429)
+    assert "expert_calls_per_second" not in storage_error["error"]["message"]
+    assert send_turn(client, [7] * 4000).parse_json(429) == storage_error  # 70 s of the rate.
+
+    error = send_turn(client, [1]).parse_json(429)
+
+    with check_known_issue():
+        assert error == storage_error
+
+
 def test_history_is_paid_once_after_a_restore_that_renumbers_its_tenant(start_cluster, dump_file):
     source = start_cluster(orchestrator_flag=NO_CACHE_FLAGS)
     target = start_cluster(orchestrator_flag=NO_CACHE_FLAGS)

@@ -15,4 +15,7 @@ So the calls now stay in the reservation until the claim, and a gateway refunds 
 
 **Cost.** The orchestrator's work during the wait of 4 s is charged to nobody. It still holds a stream slot.
 
+**Still open.** A 429 of the accept, at a storage limit or a cap, keeps the charge (the fourth core tester, a model). Its prefill has started by then, and a tenant can stay at such a limit, so a refund would give it unbilled work at any rate.
+The gateway would have to know the limit before the admission. `test_request_that_its_accept_refuses_uses_no_quota` is an expected failure.
+
 **Tests.** `test_refused_next_turn_uses_no_quota` and `RequestRunnerTest.CallsStayReservedUntilTheAccept`.

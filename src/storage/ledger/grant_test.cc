@@ -504,9 +504,9 @@ TEST_F(GrantTest, KnownIssueLateReportOfAResumedRequestKeepsTheCap) {
   Renew(successor, {0, 1, 1});
   ASSERT_OK(connection_->ExecuteScript(R"(
     UPDATE grants SET renewed_at = now() - interval '2 hours';
-    SELECT expire_grants('1 hour', 10);
-    UPDATE requests SET created_time = created_time - 2;
-    UPDATE usage_detail SET final_time = extract(epoch FROM now()) - 1)"));
+    UPDATE requests SET created_time = extract(epoch FROM now()) - 60;
+    UPDATE usage_detail SET final_time = extract(epoch FROM now()) - 30;
+    SELECT expire_grants('1 hour', 10))"));
   const Claim other = AcceptOne();
   const int token_count =
       RenewUntilDenied(other.ownership.value(), other.grant.token_count);
@@ -550,6 +550,11 @@ TEST_F(GrantTest, OnlyTheOldGrantOfALostOwnerExpires) {
   EXPECT_GT(ReadCommittedCalls(), CountCalls(running_count));
   ASSERT_OK(connection_->Execute(
       "UPDATE grants SET renewed_at = now() - interval '71 days'"));
+  // As after a downtime, the period of its request is still open.
+  ASSERT_OK(RunMaintenance(*connection_, options_));
+  EXPECT_GT(ReadCommittedCalls(), CountCalls(running_count));
+  ASSERT_OK(connection_->Execute(
+      "UPDATE requests SET created_time = created_time - 71 * 86400"));
 
   ASSERT_OK(RunMaintenance(*connection_, options_));
 

@@ -176,7 +176,8 @@ BEGIN
 END $$;
 
 -- Releases the grants of lost owners, once they are `duration` old and their
--- ownership is superseded or its resume window has passed. Returns their number.
+-- ownership is superseded or its resume window has passed. Their request's period must be
+-- final, because only then can defer_excess_calls() keep the cap. Returns their number.
 CREATE OR REPLACE FUNCTION expire_grants(duration interval, row_limit integer)
 RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE
@@ -186,6 +187,8 @@ BEGIN
     SELECT ctid FROM grants WHERE renewed_at < now() - duration AND (
       SELECT lease_id FROM streams
       WHERE id = request_id AND streams.epoch = grants.epoch) IS NULL
+      AND (SELECT created_time >= (SELECT final_time FROM usage_detail) FROM requests
+           WHERE id = request_id) IS NOT TRUE
     LIMIT row_limit FOR UPDATE SKIP LOCKED));
   GET DIAGNOSTICS row_count = ROW_COUNT;
   RETURN row_count;
