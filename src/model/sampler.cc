@@ -185,8 +185,9 @@ SampledToken SampleToken(std::span<const float> logits,
   const TokenId first_token = FindMaxLogit(logits);
   const AllowedTokens allowed =
       options.filter ? options.filter(previous_tokens) : AllowedTokens();
+  std::span<const float> adjusted_logits;  // Of the last draw.
   const auto select_token = [&](std::span<const uint64_t> mask) {
-    const std::span<const float> adjusted_logits =
+    adjusted_logits =
         AdjustLogits(logits, options, mask,
                      /*is_free_text=*/allowed.mask.empty(), previous_tokens);
     TokenId token = adjusted_logits.data() == logits.data()
@@ -203,7 +204,8 @@ SampledToken SampleToken(std::span<const float> logits,
   SampledToken result{.token = get_second_mask ? select_token({})
                                                : select_token(mask)};
   if (get_second_mask) {
-    const std::span<const uint64_t> second_mask = get_second_mask(result.token);
+    const std::span<const uint64_t> second_mask =
+        get_second_mask({result.token, adjusted_logits});
     if (!second_mask.empty()) result.token = select_token(second_mask);
   }
   if (options.top_logprob_count) {

@@ -42,12 +42,18 @@ struct ExtendedSamplingOptions {
   std::vector<TokenId> end_tokens;
 };
 
+// A token that was drawn without a mask.
+struct FirstDraw {
+  TokenId token = 0;
+  std::span<const float> logits;  // After the adjustments.
+};
+
 struct AllowedTokens {
   // A bit for each token, set if it is allowed. Empty if all are.
   std::span<const uint64_t> mask;
   // If set, a token is first drawn from all tokens, whatever `mask` allows.
   // This returns an empty span to keep it, or the mask of a second draw.
-  std::function<std::span<const uint64_t>(TokenId)> get_second_mask;
+  std::function<std::span<const uint64_t>(const FirstDraw&)> get_second_mask;
 };
 
 // Returns the tokens that may follow `output`. It serves one output, on one

@@ -176,8 +176,8 @@ TEST(SamplerTest, AdjustsTheTokenButNotItsLogprob) {
 TEST(SamplerTest, UnmaskedTokenDecidesWhetherTheFallbackApplies) {
   const auto sample_token = [](const std::vector<float>& logits) {
     static constexpr uint64_t kMask[kSamplingBlockSize / 64] = {0b100};
-    const auto get_second_mask = [](TokenId token) {
-      return token == 1 ? std::span<const uint64_t>() : kMask;
+    const auto get_second_mask = [](const FirstDraw& draw) {
+      return draw.token == 1 ? std::span<const uint64_t>() : kMask;
     };
     const auto filter = [&](auto) {
       return AllowedTokens{{}, get_second_mask};
@@ -198,8 +198,8 @@ TEST(SamplerTest, MinTokenCountSuppressesNothingInAnUnmaskedFirstDraw) {
   EXPECT_EQ(SampleToken(logits, options, {}).token, 0);
 
   options.filter = [](auto) {
-    return AllowedTokens{kMask,
-                         [](TokenId) { return std::span<const uint64_t>(); }};
+    return AllowedTokens{
+        kMask, [](const FirstDraw&) { return std::span<const uint64_t>(); }};
   };
 
   EXPECT_EQ(SampleToken(logits, options, {}).token, 1);

@@ -129,6 +129,8 @@ def test_numbers_are_right_without_the_schema_in_the_prompt(start_cluster):
                            no_pinning=True).make_client()
 
     for text, expected in [("Oslo has 7 degrees today.", {"city": "Oslo", "temperature": 7}),
+                           ("It is 21.5 degrees in Rome.", {"temperature": 21}),
+                           ("Revenue was $3.4 million.", {"revenue": 3400000}),
                            ("call Tom at 555-1234.", {"name": "Tom", "phone": 5551234})]:
         schema = {"type": "object", "required": list(expected), "properties": {
             name: STRING if isinstance(value, str) else INTEGER

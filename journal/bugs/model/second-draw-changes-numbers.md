@@ -12,6 +12,6 @@ Of 14 tasks with a comma after or inside an integer, all are right, as with 0.8.
 
 **Failed attempt.** At first nothing was removed after any comma. A tester of that fix, a model, showed that the last number of an array with `maxItems` then grew: 100 became 100.61, in 14 of 24 tasks.
 
-**Still open.** After a masked point, the digits stay and whitespace does not. That makes 8.1 billion right, and turns the integer 21.5 degrees into 215. Keeping whitespace there had turned $12.50 into 12 cents.
+[A later fix](masked-point-scales-integer.md) covers the digits after a masked point.
 
 **Tests.** `SecondDrawKeepsTheSpaceBeforeADigit`, `SecondDrawDoesNotPostponeTheDecision`, and `test_numbers_are_right_without_the_schema_in_the_prompt` with Granite.

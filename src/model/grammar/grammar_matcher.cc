@@ -21,6 +21,9 @@ constexpr int kPatternBranchCost = 32;
 constexpr int kMaxVisitCount = 8 * kMaxAlternativeCount;
 // With more live frames, the output starts closing.
 constexpr size_t kMaxFrameCount = 4096;
+// After the masked point of an integer, a digit needs 3% of that point's
+// probability. See journal/bugs/model/masked-point-scales-integer.md.
+constexpr float kMaxDigitLogitDeficit = 3.5;
 
 // Removes each token of `mask` that is in `candidates` and satisfies
 // `predicate`.
@@ -132,19 +135,19 @@ AllowedTokens GrammarMatcher::ComputeAllowedTokens(
           std::bind_front(&GrammarMatcher::ComputeSecondMask, this)};
 }
 
-std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(TokenId token) {
+std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(
+    const FirstDraw& draw) {
+  const TokenId token = draw.token;
   if (!is_in_free_text_ && token < index_.vocabulary_size() &&
       (first_mask_[token / 64] >> token % 64 & 1) != 0) {
     return {};
   }
-  const std::string_view bytes =
-      token < index_.vocabulary_size() ? index_.GetBytes(token) : "";
   if (!is_in_free_text_ && !is_undecided_) {
     second_mask_ = first_mask_;
-    RemoveFillerTokens(bytes, second_mask_);
+    RemoveFillerTokens(draw, second_mask_);
     return second_mask_;
   }
-  const std::string rest = marker_finder_.CorrectOpening(bytes);
+  const std::string rest = marker_finder_.CorrectOpening(GetDrawnBytes(draw));
   if (!rest.empty()) {
     second_mask_.assign(index_.GetPlainTokens(0).size(), 0);
     const std::string_view keys[] = {rest};
@@ -162,26 +165,31 @@ std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(TokenId token) {
   };
   if (token_count_ > 0)
     RemoveTokensIf(second_mask_, continues_marker, second_mask_);
-  content.RemoveFillerTokens(bytes, second_mask_);
+  content.RemoveFillerTokens(draw, second_mask_);
   return second_mask_;
 }
 
 // A model whose own token is masked prefers tokens that postpone the decision,
 // and would repeat them up to their bound. Each kind stays if no other is left.
-void GrammarMatcher::RemoveFillerTokens(std::string_view masked_bytes,
+void GrammarMatcher::RemoveFillerTokens(const FirstDraw& draw,
                                         TokenMask& mask) const {
+  const std::string_view masked_bytes = GetDrawnBytes(draw);
   bool is_in_number = false;
   bool allows_fraction = false;
   bool is_in_string = false;
   for (const Branch& branch : current_.branches) {
-    if (const auto [node, string] = FindString(branch); string != nullptr) {
+    const auto [node, string] = FindString(branch);
+    if (string != nullptr) {
       if (!node->has_automaton()) return;
       is_in_string = true;
     }
-    const auto* decimal = std::get_if<DecimalState>(&branch.state);
+    const auto* set = std::get_if<SetPointer>(&branch.state);
+    const DecimalState* decimal =
+        set != nullptr ? &(*set)->decimal()
+                       : std::get_if<DecimalState>(&branch.state);
     if (decimal == nullptr || !decimal->is_in_significand()) continue;
     is_in_number = true;
-    allows_fraction |= !HasOnlyIntegers(GetNode(branch.node).range());
+    allows_fraction |= !HasOnlyIntegers(node->range());
   }
   // Outside arrays and objects, a comma can only separate thousands.
   const TokenId end_token = grammar_->message().end_token();
@@ -196,7 +204,7 @@ void GrammarMatcher::RemoveFillerTokens(std::string_view masked_bytes,
         mask,
         [&](TokenId token) {
           const std::string_view bytes = index_.GetBytes(token);
-          return !bytes.empty() && predicate(bytes);
+          return !bytes.empty() && predicate(token, bytes);
         },
         rest);
     if (!std::ranges::all_of(rest, std::logical_not())) mask = std::move(rest);
@@ -214,22 +222,26 @@ void GrammarMatcher::RemoveFillerTokens(std::string_view masked_bytes,
         digits);
     keeps_space = !std::ranges::all_of(digits, std::logical_not());
   }
-  remove_tokens([&](std::string_view bytes) {
+  remove_tokens([&](TokenId /*token*/, std::string_view bytes) {
     return (!is_in_string && !(keeps_space && bytes == " ") &&
             bytes.find_first_not_of(" \t\r\n") == std::string_view::npos) ||
            bytes.find('\\') != std::string_view::npos;
   });
   if (!is_in_number) return;
+  // A point ends the integer part, as in 21.5, unless the model also considers
+  // writing all digits, as for 8.1 billion.
+  const auto keeps_digit = [&](TokenId token) {
+    return !allows_fraction && masked_bytes.starts_with('.') &&
+           draw.logits[token] >=
+               draw.logits[draw.token] - kMaxDigitLogitDeficit;
+  };
   for (const std::string_view first_bytes : {"eE", "0", ".123456789"}) {
     // A separator that the model copies, as in 555-1234, does not end a number.
     if (first_bytes[0] == '0' && (masked_bytes == "-" || masked_bytes == "_"))
       return;
-    // An integer may continue 8.1 billion as 81, but not 19.0 as 190.
-    if (first_bytes[0] == '.' && !allows_fraction &&
-        masked_bytes.starts_with('.'))
-      return;
-    remove_tokens([&](std::string_view bytes) {
-      return first_bytes.find(bytes[0]) != std::string_view::npos;
+    remove_tokens([&](TokenId token, std::string_view bytes) {
+      return first_bytes.find(bytes[0]) != std::string_view::npos &&
+             !(absl::ascii_isdigit(bytes[0]) && keeps_digit(token));
     });
   }
 }

@@ -95,8 +95,14 @@ class GrammarMatcher {
   std::pair<const wire::GrammarNode*, const StringState*> FindString(
       const Branch& branch) const;
 
-  std::span<const uint64_t> ComputeSecondMask(TokenId token);
-  void RemoveFillerTokens(std::string_view masked_bytes, TokenMask& mask) const;
+  // Returns "" for a token of the model that the tokenizer lacks.
+  std::string_view GetDrawnBytes(const FirstDraw& draw) const {
+    return draw.token < index_.vocabulary_size() ? index_.GetBytes(draw.token)
+                                                 : "";
+  }
+
+  std::span<const uint64_t> ComputeSecondMask(const FirstDraw& draw);
+  void RemoveFillerTokens(const FirstDraw& draw, TokenMask& mask) const;
   void StartAtNode(int root);
   void ConsumeToken(TokenId token);
   void RemoveUnusedFrames();

@@ -1,6 +1,7 @@
 #include "model/grammar/grammar_matcher.h"
 
 #include <bitset>
+#include <map>
 #include <random>
 
 #include "base/status_testing.h"
@@ -27,6 +28,27 @@ std::vector<TokenId> ListAllowedTokens(GrammarMatcher& matcher,
     if (IsTokenAllowed(mask, token)) tokens.push_back(token);
   }
   return tokens;
+}
+
+// Returns the second mask after a first draw of `token`. Its logit is 0, and
+// that of each token outside `other_logits` is -20.
+std::span<const uint64_t> ComputeMaskAfterDraw(
+    GrammarMatcher& matcher, std::string_view output, TokenId token,
+    const std::map<TokenId, float>& other_logits = {}) {
+  std::vector<float> logits(1024, -20);
+  logits[token] = 0;
+  for (const auto& [other, logit] : other_logits) logits[other] = logit;
+  return matcher
+      .ComputeAllowedTokens(std::vector<TokenId>(output.begin(), output.end()))
+      .get_second_mask({token, logits});
+}
+
+std::string ListAllowedBytes(std::span<const uint64_t> mask) {
+  std::string bytes;
+  for (int byte = 0; byte < 256 && !mask.empty(); ++byte) {
+    if (IsTokenAllowed(mask, byte)) bytes.push_back(byte);
+  }
+  return bytes;
 }
 
 // The definition of a mask: a token is allowed if each of its bytes is.
@@ -180,9 +202,9 @@ TEST(GrammarMatcherTest, RedrawsATokenThatMisspellsTheOpeningOfACall) {
              .tool_call_syntax = ToolCallSyntax{
                  .prefix = U"[{", .infix = U"=", .text_marker = "<c>"}}));
     GrammarMatcher matcher(grammar, index);
-    const auto get_second_mask =
-        matcher.ComputeAllowedTokens(std::vector<TokenId>{'<', 'c', '>'})
-            .get_second_mask;
+    const auto get_second_mask = [&](TokenId token) {
+      return ComputeMaskAfterDraw(matcher, "<c>", token);
+    };
 
     EXPECT_TRUE(get_second_mask('[').empty());
     EXPECT_TRUE(IsTokenAllowed(get_second_mask('{'), '['));
@@ -200,15 +222,7 @@ TEST(GrammarMatcherTest, SecondDrawDoesNotPostponeTheDecision) {
       "required": ["a", "b", "c"]})"));
   const auto list_bytes = [&](std::string_view output, char token) {
     GrammarMatcher matcher(grammar, index);
-    const auto mask = matcher
-                          .ComputeAllowedTokens(std::vector<TokenId>(
-                              output.begin(), output.end()))
-                          .get_second_mask(token);
-    std::string bytes;
-    for (int byte = 0; byte < 256 && !mask.empty(); ++byte) {
-      if (IsTokenAllowed(mask, byte)) bytes.push_back(byte);
-    }
-    return bytes;
+    return ListAllowedBytes(ComputeMaskAfterDraw(matcher, output, token));
   };
 
   EXPECT_EQ(list_bytes("", '\n'), "");  // The model's own token is kept.
@@ -218,21 +232,42 @@ TEST(GrammarMatcherTest, SecondDrawDoesNotPostponeTheDecision) {
   EXPECT_EQ(list_bytes(R"({"a":0,"b":")", 'x'), " 1");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":3)", '}'), "123456789");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", ','), "}");
-  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '.'), "123456789}");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '.'), "}");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '-'), "0123456789}");
 }
 
 TEST(GrammarMatcherTest, SecondDrawKeepsDigitsAfterACommaOnlyAtTheTopLevel) {
   const TokenIndex index(MakeTestVocabulary(0));
-  const auto allows_digit = [&](const char* schema,
-                                const std::vector<TokenId>& output) {
+  const auto allows_digit = [&](const char* schema, std::string_view output) {
     GrammarMatcher matcher(CompileTestSchema(schema).value(), index);
-    return IsTokenAllowed(
-        matcher.ComputeAllowedTokens(output).get_second_mask(','), '2');
+    return IsTokenAllowed(ComputeMaskAfterDraw(matcher, output, ','), '2');
   };
 
-  EXPECT_TRUE(allows_digit(R"({"type": "integer"})", {'1'}));
-  EXPECT_FALSE(allows_digit(R"({"maxItems": 1})", {'[', '1'}));
+  EXPECT_TRUE(allows_digit(R"({"type": "integer"})", "1"));
+  EXPECT_FALSE(allows_digit(R"({"maxItems": 1})", "[1"));
+  EXPECT_FALSE(allows_digit(
+      R"({"maxItems": 1, "uniqueItems": true, "items": {"type": "integer"}})",
+      "[1"));
+}
+
+TEST(GrammarMatcherTest, MaskedPointEndsAnIntegerUnlessADigitIsLikely) {
+  const TokenIndex index(MakeTestVocabulary(0));
+  const auto list_bytes = [&](const char* schema,
+                              const std::map<TokenId, float>& logits) {
+    GrammarMatcher matcher(CompileTestSchema(schema).value(), index);
+    return ListAllowedBytes(ComputeMaskAfterDraw(matcher, "[21", '.', logits));
+  };
+
+  for (const char* schema :
+       {R"({"items": {"type": "integer"}})",
+        R"({"items": {"type": "integer"}, "uniqueItems": true})"}) {
+    EXPECT_EQ(list_bytes(schema, {{'5', -4}, {'0', -4}}), ",]");
+    EXPECT_EQ(list_bytes(schema, {{'5', -3}, {'0', -4}, {'e', -1}}), ",5]");
+    EXPECT_EQ(list_bytes(schema, {{'0', -3}}), ",0]");
+  }
+  // An integer that cannot end has no other continuation.
+  EXPECT_EQ(list_bytes(R"({"items": {"type": "integer", "minimum": 100}})", {}),
+            "123456789");
 }
 
 TEST(GrammarMatcherTest, SecondDrawKeepsTheSpaceBeforeADigit) {
@@ -242,10 +277,8 @@ TEST(GrammarMatcherTest, SecondDrawKeepsTheSpaceBeforeADigit) {
   const TokenIndex index(vocabulary);
   const auto allows_space = [&](const char* schema, TokenId masked_token) {
     GrammarMatcher matcher(CompileTestSchema(schema).value(), index);
-    const std::vector<TokenId> output = {'['};
-    return IsTokenAllowed(
-        matcher.ComputeAllowedTokens(output).get_second_mask(masked_token),
-        ' ');
+    return IsTokenAllowed(ComputeMaskAfterDraw(matcher, "[", masked_token),
+                          ' ');
   };
 
   EXPECT_TRUE(allows_space(R"({"items": {"type": "integer"}})", spaced_token));

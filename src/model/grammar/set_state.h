@@ -28,6 +28,7 @@ class SetState {
   const StringState* FindUnrestrictedString(int length) const;
 
   const wire::GrammarNode& item() const { return *item_; }
+  const DecimalState& decimal() const { return element_.decimal; }
 
  private:
   // The progress within one element.
