@@ -99,6 +99,24 @@ def test_text_marker_starts_calls_only_where_the_grammar_allows_them(tmp_path, s
         assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", None)
 
 
+def test_masked_point_ends_an_integer_unless_a_digit_is_likely(tmp_path, start_cluster):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config(
+        "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))
+    cluster = start_cluster(model_dir=import_checkpoint(checkpoint))
+    client = cluster.make_client()
+
+    # After the 2, the point is the most likely token, and the 5 the most likely valid one.
+    for digit_bias, expected_text in [(96.1, "2"), (98, "25")]:
+        body = force_text("2") | make_format_fields({"type": "integer"}) | {
+            "prompt": [1], "max_tokens": 9, "seed": 1,
+            "logit_bias": {ord("2"): 100, ord("."): 99.9, ord("5"): digit_bias}}
+        stream = client.open_stream(body).read_to_end()
+
+        texts = [event["choices"][0]["text"] for event in stream.token_events]
+        assert "".join(texts) == expected_text
+        assert stream.token_ids == cluster.run_reference([body])[0]["token_ids"]
+
+
 @mark_known_issue("a mask cannot tell the integer 8.1e9 from the invalid 8.1")
 def test_integer_may_have_a_fraction_before_its_exponent(tmp_path, start_cluster):
     checkpoint = write_checkpoint(tmp_path / "a", make_config(
@@ -193,13 +211,13 @@ def test_arguments_may_precede_the_name_of_one_of_several_tools(tmp_path, start_
         assert spell_tokens(choice["token_ids"]).startswith('<tool_call>\n{"arguments": {')
 
 
-@mark_known_issue("a stop token ends generation before the marker is confirmed")
 def test_stop_token_does_not_end_a_text_marker(tmp_path, start_cluster):
     checkpoint = write_checkpoint(tmp_path / "a", make_config(
         "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))
     cluster = start_cluster(model_dir=import_checkpoint(checkpoint, write_format(tmp_path)))
 
-    choice = get_streamed_choice(cluster, force_text("<c>[") | {"stop_token_ids": [ord("c")]})
-
-    with check_known_issue():
-        assert choice["finish_reason"] == "tool_calls"
+    for byte in b"<c>[":
+        choice = get_streamed_choice(cluster, force_text("x<c>[") | {"stop_token_ids": [byte]})
+        assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", "x")
+    choice = get_streamed_choice(cluster, force_text("x<c>ab") | {"stop_token_ids": [ord("c")]})
+    assert (choice["finish_reason"], choice["message"]["content"]) == ("stop", "x<")

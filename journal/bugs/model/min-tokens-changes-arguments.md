@@ -10,4 +10,4 @@
 
 **Test.** `SamplerTest.MinTokenCountSuppressesNothingInAnUnmaskedFirstDraw`.
 
-The same tester showed that a token of `stop_token_ids` inside a marker ends the output. That stays: such a token ends generation at once, when the marker is not yet confirmed. The manual had promised otherwise.
+The same tester showed that [a stop token inside a marker](../api/stop-token-ends-call-marker.md) ended the output.

@@ -52,7 +52,11 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
     finish_reason_ = FinishReason::kLength;
     return {.finish_reason = finish_reason_};
   }
-  const bool is_stop_token = std::ranges::count(stop_tokens_, token) > 0;
+  const bool is_listed = std::ranges::count(stop_tokens_, token) > 0;
+  const bool defers_stop = is_listed && !may_stop_in_marker_ &&
+                           token_count_ < max_tokens_ &&
+                           IsPartOfMarker(tokenizer_->GetBytes(token));
+  const bool is_stop_token = is_listed && !defers_stop;
   if (is_stop_token || (tokenizer_->IsEndOfSequence(token) && !ignore_eos_)) {
     finish_reason_ = FinishReason::kStop;
   } else if (token_count_ >= max_tokens_) {
@@ -63,14 +67,30 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
       is_stop_token ? "" : tokenizer_->GetBytes(token);
   const bool has_text_marker = !tool_call_parser_ && marker_finder_ &&
                                marker_finder_->ConsumeBytes(bytes);
+  const size_t match_size = marker_finder_ ? marker_finder_->match().size() : 0;
+  const bool starts_calls =
+      has_text_marker || (!tool_call_parser_ && token == tool_call_marker_);
+  const bool is_last = finish_reason_ != FinishReason::kNone || starts_calls;
+  const bool may_stop = token_count_ > min_token_count_;
+  if (deferred_stop_size_ > 0 &&
+      (deferred_stop_size_ + bytes.size() > match_size ||
+       (is_last && !has_text_marker))) {
+    // That stop token has turned out to be free text.
+    std::string text =
+        std::exchange(withheld_text_, {}) + std::exchange(partial_marker_, {});
+    text.resize(text.size() - deferred_stop_size_);
+    if (may_stop) TruncateAtStopString(text);
+    finish_reason_ = FinishReason::kStop;
+    return {std::move(text), finish_reason_,
+            utf8_decoder_.GetCharacterIndex(bytes)};
+  }
+  if (defers_stop || deferred_stop_size_ > 0)
+    deferred_stop_size_ = starts_calls ? 0 : deferred_stop_size_ + bytes.size();
   // Content with a format has no part of an abandoned marker.
   if (!has_free_text_ && marker_finder_ && marker_finder_->match().empty())
     partial_marker_.clear();
   std::string text =
       std::exchange(withheld_text_, {}) + std::exchange(partial_marker_, {});
-  const bool starts_calls =
-      has_text_marker || (!tool_call_parser_ && token == tool_call_marker_);
-  const bool is_last = finish_reason_ != FinishReason::kNone || starts_calls;
   // A last token without bytes starts after an incomplete character.
   if (is_last && bytes.empty()) utf8_decoder_.Flush(text);
   const int text_offset = utf8_decoder_.GetCharacterIndex(bytes);
@@ -79,9 +99,7 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
   if (tool_call_parser_)
     return {"", finish_reason_, text_offset, ParseToolCalls(token, text)};
 
-  // `text` ends with these bytes, because they were withheld.
-  const size_t match_size = marker_finder_ ? marker_finder_->match().size() : 0;
-  const bool may_stop = token_count_ > min_token_count_;
+  // `text` ends with the bytes of the match, because they were withheld.
   if (may_stop && may_stop_in_marker_ && !has_text_marker &&
       TruncateAtStopString(text)) {
     finish_reason_ = FinishReason::kStop;
@@ -120,6 +138,15 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
     text.resize(released_size);
   }
   return {std::move(text), finish_reason_, text_offset, std::move(deltas)};
+}
+
+bool OutputDecoder::IsPartOfMarker(std::string_view bytes) const {
+  if (!marker_finder_ || bytes.empty()) return false;
+  TextMarkerFinder finder = *marker_finder_;
+  finder.ConsumeBytes(bytes);
+  const size_t match_size = finder.match().size();
+  return match_size > bytes.size() ||
+         (match_size == bytes.size() && match_size < finder.marker_size());
 }
 
 std::vector<ToolCallDelta> OutputDecoder::ParseToolCalls(

@@ -29,7 +29,7 @@ struct DecodedToken {
 // tool calls, is withheld until a later token decides it. The output ends
 // before the stop string that is completed first; of those that end together,
 // the longest. Stop strings, stop tokens and `ignore_eos` apply only to text
-// that no grammar constrains.
+// that no grammar constrains, and to a marker only once it is such text.
 class OutputDecoder {
  public:
   // `tokenizer` must outlive the decoder; `request` need not.
@@ -54,6 +54,9 @@ class OutputDecoder {
   }
 
  private:
+  // Returns true if `bytes` would be a part of a text marker, and not all of
+  // it.
+  bool IsPartOfMarker(std::string_view bytes) const;
   // `text` is what `token`, which follows the marker, has completed.
   std::vector<ToolCallDelta> ParseToolCalls(TokenId token,
                                             std::string_view text);
@@ -79,6 +82,8 @@ class OutputDecoder {
   std::optional<ToolCallParser> tool_call_parser_;  // From the marker on.
   std::string withheld_text_;
   std::string partial_marker_;  // Follows `withheld_text_`.
+  // The suffix of `partial_marker_` from its first stop token on.
+  size_t deferred_stop_size_ = 0;
   int token_count_ = 0;
   FinishReason finish_reason_ = FinishReason::kNone;
 };

@@ -123,6 +123,29 @@ TEST(OutputDecoderTest, StopStringAppliesToAMarkerOnlyOnceItIsText) {
   EXPECT_EQ(decode("_", "a<c_c>", /*version=*/0), "a<c STOP");
 }
 
+TEST(OutputDecoderTest, StopTokenAppliesToAMarkerOnlyOnceItIsText) {
+  const auto decode = [](const char* stop_bytes, const char* text,
+                         int version = kGrammarVersion) {
+    GenerationRequest request = MakeTextMarkerRequest("b<", version);
+    request.stop_tokens = EncodeAsByteTokens(stop_bytes);
+    const DecodedOutput output =
+        DecodeUntilFinished(request, EncodeAsByteTokens(text));
+    return absl::StrJoin(output.texts, "|") +
+           (output.finish_reason == FinishReason::kStop ? " STOP" : "");
+  };
+
+  for (const char* stop_bytes : {"<", "c", "_", ">", "<c_>"})
+    EXPECT_EQ(decode(stop_bytes, "a<c_c>"), "a|||||") << stop_bytes;
+  EXPECT_EQ(decode("_", "a_c"), "a| STOP");
+  EXPECT_EQ(decode("_", "a<c_cxy"), "a|||||<c STOP");
+  EXPECT_EQ(decode("_x", "a<c_xy"), "a||||<c STOP");
+  EXPECT_EQ(decode("<", "a<<c_c>"), "a|| STOP");
+  EXPECT_EQ(decode("c", "ab<cx"), "a|||| STOP");  // The stop string is first.
+  EXPECT_EQ(decode("<", "1234567<c"), "1|2|3|4|5|6|7|| STOP");  // max_tokens.
+  EXPECT_EQ(decode("<", "12345678<"), "1|2|3|4|5|6|7|8| STOP");
+  EXPECT_EQ(decode("_", "a<c_c>", /*version=*/0), "a|||<c STOP");
+}
+
 TEST(OutputDecoderTest, CancelledOutputLacksTheStartOfAMarker) {
   OutputDecoder decoder(GetTestTokenizer(),
                         MakeTextMarkerRequest("a<c_x", kGrammarVersion));
