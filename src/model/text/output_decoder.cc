@@ -37,7 +37,7 @@ OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
     marker_finder_.emplace(request.grammar->message());
     only_tool_name_ = request.grammar->message().only_tool_name();
   }
-  may_stop_in_marker_ = request.grammar->message().version() == 0;
+  is_version_0_ = request.grammar->message().version() == 0;
   has_free_text_ = request.grammar->message().has_free_text();
   if (has_free_text_) return;
   stop_strings_.clear();
@@ -53,7 +53,7 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
     return {.finish_reason = finish_reason_};
   }
   const bool is_listed = std::ranges::count(stop_tokens_, token) > 0;
-  const bool defers_stop = is_listed && !may_stop_in_marker_ &&
+  const bool defers_stop = is_listed && !is_version_0_ &&
                            token_count_ < max_tokens_ &&
                            IsPartOfMarker(tokenizer_->GetBytes(token));
   const bool is_stop_token = is_listed && !defers_stop;
@@ -100,7 +100,7 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
     return {"", finish_reason_, text_offset, ParseToolCalls(token, text)};
 
   // `text` ends with the bytes of the match, because they were withheld.
-  if (may_stop && may_stop_in_marker_ && !has_text_marker &&
+  if (may_stop && is_version_0_ && !has_text_marker &&
       TruncateAtStopString(text)) {
     finish_reason_ = FinishReason::kStop;
   } else if (has_text_marker || !is_last ||
@@ -115,10 +115,10 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
   std::vector<ToolCallDelta> deltas;
   if (starts_calls) {
     const ToolCallSyntax& syntax = tokenizer_->tool_format()->call_syntax;
-    tool_call_parser_.emplace(
-        syntax, only_tool_name_,
-        FindMarkerIndex(syntax,
-                        has_text_marker ? marker_finder_->match() : ""));
+    const int marker_index =
+        FindMarkerIndex(syntax, has_text_marker ? marker_finder_->match() : "");
+    tool_call_parser_.emplace(syntax, only_tool_name_,
+                              is_version_0_ ? 0 : marker_index);
     stop_tokens_.clear();
     ignore_eos_ = false;
     if (has_text_marker) {
@@ -127,7 +127,7 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
     }
   } else if (finish_reason_ == FinishReason::kNone) {
     size_t released_size = text.size();
-    if (may_stop && may_stop_in_marker_) {
+    if (may_stop && is_version_0_) {
       const std::string whole_text = text + partial_marker_;
       released_size = std::min(
           released_size, whole_text.size() - GetPartialMatchSize(whole_text));

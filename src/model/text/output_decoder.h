@@ -76,7 +76,8 @@ class OutputDecoder {
   std::optional<TextMarkerFinder> marker_finder_;
   std::string only_tool_name_;
   bool has_free_text_ = true;
-  bool may_stop_in_marker_ = false;  // Only with a grammar of version 0.
+  // Such a grammar may stop in a marker, and its calls record no spelling.
+  bool is_version_0_ = false;
 
   Utf8Decoder utf8_decoder_;
   std::optional<ToolCallParser> tool_call_parser_;  // From the marker on.
