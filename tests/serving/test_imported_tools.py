@@ -109,7 +109,7 @@ def test_masked_point_ends_an_integer_unless_a_digit_is_likely(tmp_path, start_c
     for digit_bias, expected_text in [(96.1, "2"), (98, "25")]:
         body = force_text("2") | make_format_fields({"type": "integer"}) | {
             "prompt": [1], "max_tokens": 9, "seed": 1,
-            "logit_bias": {ord("2"): 100, ord("."): 99.9, ord("5"): digit_bias}}
+            "logit_bias": {ord("2"): 100, ord("."): 99.9, ord("5"): digit_bias, MESSAGE_END: 50}}
         stream = client.open_stream(body).read_to_end()
 
         texts = [event["choices"][0]["text"] for event in stream.token_events]
@@ -221,3 +221,31 @@ def test_stop_token_does_not_end_a_text_marker(tmp_path, start_cluster):
         assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", "x")
     choice = get_streamed_choice(cluster, force_text("x<c>ab") | {"stop_token_ids": [ord("c")]})
     assert (choice["finish_reason"], choice["message"]["content"]) == ("stop", "x<")
+
+
+@mark_known_issue("the whole of a format needs more states, and additionalProperties is compiled")
+def test_schema_of_the_previous_release_is_accepted(tmp_path, start_cluster):
+    client = start_model(tmp_path, start_cluster, "--chat-format=qwen3").make_client()
+    schemas = [{"type": "string", "format": "uri", "minLength": 20},
+               {"type": "string", "format": "ipv6", "pattern": "^.{1,64}$"},
+               {"properties": {"a": {}}, "additionalProperties": {"oneOf": [
+                   make_object_schema(b={}), make_object_schema(c={})]}}]
+
+    statuses = [client.complete({"prompt": [1], "max_tokens": 1, **make_format_fields(item)}).status
+                for item in schemas]
+
+    with check_known_issue():
+        assert statuses == [200] * len(schemas)
+
+
+@mark_known_issue("JSON has no leading zero, so the 0 of 08 is the whole integer")
+def test_leading_zero_does_not_end_an_integer(tmp_path, start_cluster):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config(
+        "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))
+    client = start_cluster(model_dir=import_checkpoint(checkpoint)).make_client()
+    body = {"prompt": [1], "max_tokens": 2} | make_format_fields({"type": "integer"})
+
+    text = client.complete(body | force_text("08")).parse_json()["choices"][0]["text"]
+
+    with check_known_issue():
+        assert json.loads(text) == 8

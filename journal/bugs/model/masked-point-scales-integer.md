@@ -34,6 +34,5 @@ The rule does not help `8.1e9`, [`2e-5` with a maximum](../api/copied-number-los
 |---|---|
 | No digit after a masked point | 3.4 million would be 3, and 2.5 km 2 meters, where the model considers the right digit |
 | The same threshold after a masked `-` or `,` | The right digit of an ISBN or of 1,234,567 is 5 to 11 below the separator |
-| Keeping digits after a masked word, as in "8 billion" | That is the rule of 0.8.0, which is right in 1 of 8 such tasks |
 
 **Tests.** `MaskedPointEndsAnIntegerUnlessADigitIsLikely`, `test_masked_point_ends_an_integer_unless_a_digit_is_likely`, and with Granite `test_numbers_are_right_without_the_schema_in_the_prompt`.

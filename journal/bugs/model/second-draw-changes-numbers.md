@@ -12,6 +12,6 @@ Of 14 tasks with a comma after or inside an integer, all are right, as with 0.8.
 
 **Failed attempt.** At first nothing was removed after any comma. A tester of that fix, a model, showed that the last number of an array with `maxItems` then grew: 100 became 100.61, in 14 of 24 tasks.
 
-[A later fix](masked-point-scales-integer.md) covers the digits after a masked point.
+[A later fix](masked-point-scales-integer.md) covers the digits after a masked point, and [another](second-draw-forces-an-end.md) replaced the rules for separators.
 
 **Tests.** `SecondDrawKeepsTheSpaceBeforeADigit`, `SecondDrawDoesNotPostponeTheDecision`, and `test_numbers_are_right_without_the_schema_in_the_prompt` with Granite.

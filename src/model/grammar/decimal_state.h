@@ -34,6 +34,7 @@ class DecimalState {
   bool is_in_significand() const {
     return phase_ >= Phase::kInteger && phase_ <= Phase::kFraction;
   }
+  bool is_in_integer_part() const { return phase_ == Phase::kInteger; }
 
  private:
   enum class Phase : uint8_t {

@@ -184,10 +184,8 @@ absl::StatusOr<int> GrammarBuilder::AddMembers(const MemberList& members) {
     add_value(declared[index].value);
     declared_count += declared[index].value.has_value();
   }
-  if (members.is_ordered) {
-    std::ranges::sort(*node.mutable_required_keys(), {},
-                      [&](int key) { return order[key]; });
-  }
+  std::ranges::sort(*node.mutable_required_keys(), {},
+                    [&](int key) { return order[key]; });
   int64_t undeclared_count = 0;
   for (const auto& [key, value] : members.undeclared) {
     node.add_children(key);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <functional>
+#include <limits>
 #include <map>
 #include <utility>
 
@@ -24,6 +25,13 @@ constexpr size_t kMaxFrameCount = 4096;
 // After the masked point of an integer, a digit needs 3% of that point's
 // probability. See journal/bugs/model/masked-point-scales-integer.md.
 constexpr float kMaxDigitLogitDeficit = 3.5;
+// After a masked comma in an object, it needs 7 times that of the best end.
+constexpr float kMinDigitLogitMargin = 2;
+constexpr std::string_view kNumberBytes = "0123456789.eE";
+constexpr std::string_view kDigits = "0123456789";
+constexpr std::string_view kWhitespace = " \t\r\n";
+constexpr std::string_view kRequiredEscapes[] = {R"(\")", R"(\\)", R"(\n)",
+                                                 R"(\r)", R"(\t)"};
 
 // Removes each token of `mask` that is in `candidates` and satisfies
 // `predicate`.
@@ -37,6 +45,50 @@ void RemoveTokensIf(const TokenMask& candidates,
       if (predicate(word * 64 + bit)) mask[word] &= ~(uint64_t{1} << bit);
     }
   }
+}
+
+// Removes the tokens with bytes that satisfy `predicate`, unless no token would
+// be left.
+void RemoveTokensUnlessAll(
+    const TokenIndex& index,
+    absl::FunctionRef<bool(TokenId, std::string_view)> predicate,
+    TokenMask& mask) {
+  TokenMask rest = mask;
+  RemoveTokensIf(
+      mask,
+      [&](TokenId token) {
+        const std::string_view bytes = index.GetBytes(token);
+        return !bytes.empty() && predicate(token, bytes);
+      },
+      rest);
+  if (!std::ranges::all_of(rest, std::logical_not())) mask = std::move(rest);
+}
+
+bool HasTokenStartingWith(const TokenIndex& index, const TokenMask& mask,
+                          std::string_view first_bytes) {
+  TokenMask rest = mask;
+  RemoveTokensIf(
+      mask,
+      [&](TokenId token) {
+        return index.GetBytes(token).substr(0, 1).find_first_of(first_bytes) ==
+               0;
+      },
+      rest);
+  return rest != mask;
+}
+
+// Returns the largest logit of the tokens of `mask` that end a number.
+float FindMaxEndLogit(const TokenIndex& index, const TokenMask& mask,
+                      std::span<const float> logits) {
+  float max_logit = -std::numeric_limits<float>::infinity();
+  for (size_t word = 0; word < mask.size(); ++word) {
+    for (uint64_t bits = mask[word]; bits != 0; bits &= bits - 1) {
+      const TokenId token = word * 64 + std::countr_zero(bits);
+      if (index.GetBytes(token).find_first_of(kNumberBytes) != 0)
+        max_logit = std::max(max_logit, logits[token]);
+    }
+  }
+  return max_logit;
 }
 
 // Adds each token with which a key of `range` continues.
@@ -170,80 +222,122 @@ std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(
 }
 
 // A model whose own token is masked prefers tokens that postpone the decision,
-// and would repeat them up to their bound. Each kind stays if no other is left.
+// and would repeat them up to their bound.
 void GrammarMatcher::RemoveFillerTokens(const FirstDraw& draw,
-                                        TokenMask& mask) const {
-  const std::string_view masked_bytes = GetDrawnBytes(draw);
-  bool is_in_number = false;
-  bool allows_fraction = false;
+                                        TokenMask& mask) {
+  if (RestrictNumberTokens(draw, mask)) return;
   bool is_in_string = false;
   for (const Branch& branch : current_.branches) {
-    const auto [node, string] = FindString(branch);
-    if (string != nullptr) {
+    is_in_string |= std::holds_alternative<NameState>(branch.state);
+    if (const auto [node, string] = FindString(branch); string != nullptr) {
       if (!node->has_automaton()) return;
       is_in_string = true;
     }
+  }
+  SelectNextRequiredKeys(mask);
+  // A vocabulary may join a space to each start of a value except a digit.
+  const bool keeps_space = GetDrawnBytes(draw).starts_with(' ') &&
+                           HasTokenStartingWith(index_, mask, kDigits);
+  const bool needs_escape =
+      is_in_string &&
+      std::ranges::any_of(kRequiredEscapes, [this](std::string_view escape) {
+        return AcceptsBytes(escape);
+      });
+  RemoveTokensUnlessAll(
+      index_,
+      [&](TokenId /*token*/, std::string_view bytes) {
+        return (!is_in_string && !(keeps_space && bytes == " ") &&
+                bytes.find_first_not_of(kWhitespace) ==
+                    std::string_view::npos) ||
+               bytes.find(needs_escape ? "\\u" : "\\") !=
+                   std::string_view::npos;
+      },
+      mask);
+}
+
+// If the masked token shows that the number is complete, only its end remains.
+// After any other, such as a separator or the x of 4.5 x 10^3, the model
+// chooses freely. Whitespace ends a number, so it postpones nothing.
+bool GrammarMatcher::RestrictNumberTokens(const FirstDraw& draw,
+                                          TokenMask& mask) const {
+  bool is_in_number = false;
+  bool is_in_integer_part = false;
+  bool is_in_significand = false;
+  for (const Branch& branch : current_.branches) {
     const auto* set = std::get_if<SetPointer>(&branch.state);
     const DecimalState* decimal =
         set != nullptr ? &(*set)->decimal()
                        : std::get_if<DecimalState>(&branch.state);
-    if (decimal == nullptr || !decimal->is_in_significand()) continue;
-    is_in_number = true;
-    allows_fraction |= !HasOnlyIntegers(node->range());
+    if (decimal == nullptr) continue;
+    const NodeMessage& node =
+        set != nullptr ? (*set)->item() : GetNode(branch.node);
+    is_in_number |=
+        decimal->is_in_significand() || decimal->IsComplete(node.range());
+    is_in_significand |= decimal->is_in_significand();
+    is_in_integer_part |= decimal->is_in_integer_part();
   }
-  // Outside arrays and objects, a comma can only separate thousands.
-  const TokenId end_token = grammar_->message().end_token();
-  if (is_in_number && masked_bytes == "," &&
-      end_token < index_.vocabulary_size() &&
-      (mask[end_token / 64] >> end_token % 64 & 1) != 0) {
-    return;
+  // A set keeps its element during the whitespace after it.
+  if (!is_in_number || !HasTokenStartingWith(index_, mask, kNumberBytes))
+    return false;
+  const std::string_view masked_bytes = GetDrawnBytes(draw);
+  const size_t start = masked_bytes.find_first_not_of(kWhitespace);
+  if (is_in_significand && start != std::string_view::npos &&
+      std::string_view(",]}\".0123456789eE").find(masked_bytes[start]) ==
+          std::string_view::npos) {
+    return true;
   }
-  const auto remove_tokens = [&](auto predicate) {
-    TokenMask rest = mask;
-    RemoveTokensIf(
-        mask,
-        [&](TokenId token) {
-          const std::string_view bytes = index_.GetBytes(token);
-          return !bytes.empty() && predicate(token, bytes);
-        },
-        rest);
-    if (!std::ranges::all_of(rest, std::logical_not())) mask = std::move(rest);
-  };
-  // A vocabulary may join a space to each start of a value except a digit.
-  bool keeps_space = false;
-  if (!is_in_number && masked_bytes.starts_with(' ')) {
-    TokenMask digits = mask;
-    RemoveTokensIf(
-        mask,
-        [&](TokenId token) {
-          const std::string_view bytes = index_.GetBytes(token);
-          return bytes.empty() || !absl::ascii_isdigit(bytes[0]);
-        },
-        digits);
-    keeps_space = !std::ranges::all_of(digits, std::logical_not());
+  float min_digit_logit = std::numeric_limits<float>::infinity();
+  if (is_in_integer_part && masked_bytes.starts_with('.')) {
+    // A point ends the integer part, as in 21.5, unless the model also
+    // considers writing all digits, as for 8.1 billion.
+    min_digit_logit = draw.logits[draw.token] - kMaxDigitLogitDeficit;
+  } else if (is_in_integer_part && masked_bytes == "," &&
+             !HasTokenStartingWith(index_, mask, "]")) {
+    // Outside an array, a comma may separate thousands. In an object it may
+    // also start a further key, so the digit must be clearly preferred.
+    min_digit_logit = FindMaxEndLogit(index_, mask, draw.logits);
+    if (HasTokenStartingWith(index_, mask, "}"))
+      min_digit_logit += kMinDigitLogitMargin;
   }
-  remove_tokens([&](TokenId /*token*/, std::string_view bytes) {
-    return (!is_in_string && !(keeps_space && bytes == " ") &&
-            bytes.find_first_not_of(" \t\r\n") == std::string_view::npos) ||
-           bytes.find('\\') != std::string_view::npos;
-  });
-  if (!is_in_number) return;
-  // A point ends the integer part, as in 21.5, unless the model also considers
-  // writing all digits, as for 8.1 billion.
-  const auto keeps_digit = [&](TokenId token) {
-    return !allows_fraction && masked_bytes.starts_with('.') &&
-           draw.logits[token] >=
-               draw.logits[draw.token] - kMaxDigitLogitDeficit;
-  };
   for (const std::string_view first_bytes : {"eE", "0", ".123456789"}) {
-    // A separator that the model copies, as in 555-1234, does not end a number.
-    if (first_bytes[0] == '0' && (masked_bytes == "-" || masked_bytes == "_"))
-      return;
-    remove_tokens([&](TokenId token, std::string_view bytes) {
-      return first_bytes.find(bytes[0]) != std::string_view::npos &&
-             !(absl::ascii_isdigit(bytes[0]) && keeps_digit(token));
-    });
+    RemoveTokensUnlessAll(
+        index_,
+        [&](TokenId token, std::string_view bytes) {
+          return first_bytes.find(bytes[0]) != std::string_view::npos &&
+                 !(absl::ascii_isdigit(bytes[0]) &&
+                   draw.logits[token] >= min_digit_logit);
+        },
+        mask);
   }
+  return true;
+}
+
+// A model that wants a key outside the schema has no preference among its keys,
+// and the schema's order may put a reasoning before its answer.
+void GrammarMatcher::SelectNextRequiredKeys(TokenMask& mask) const {
+  TokenMask key_tokens;
+  for (const Branch& branch : current_.branches) {
+    const auto* member = std::get_if<MemberState>(&branch.state);
+    const std::string* key =
+        member != nullptr ? member->FindNextRequiredKey() : nullptr;
+    if (key == nullptr) return;
+    const std::string_view keys[] = {*key};
+    key_tokens.resize(mask.size());
+    AddPrefixTokens(index_, {keys}, key_tokens);
+  }
+  std::ranges::transform(key_tokens, mask, key_tokens.begin(), std::bit_and());
+  if (!std::ranges::all_of(key_tokens, std::logical_not()))
+    mask = std::move(key_tokens);
+}
+
+bool GrammarMatcher::AcceptsBytes(std::string_view bytes) {
+  BranchSet from = current_;
+  BranchSet to;
+  for (const unsigned char byte : bytes) {
+    ConsumeSymbol(from, byte, to);
+    std::swap(from, to);
+  }
+  return !from.branches.empty();
 }
 
 std::pair<const NodeMessage*, const StringState*> GrammarMatcher::FindString(

@@ -102,7 +102,11 @@ class GrammarMatcher {
   }
 
   std::span<const uint64_t> ComputeSecondMask(const FirstDraw& draw);
-  void RemoveFillerTokens(const FirstDraw& draw, TokenMask& mask) const;
+  void RemoveFillerTokens(const FirstDraw& draw, TokenMask& mask);
+  // Returns false, and does nothing, outside a number.
+  bool RestrictNumberTokens(const FirstDraw& draw, TokenMask& mask) const;
+  void SelectNextRequiredKeys(TokenMask& mask) const;
+  bool AcceptsBytes(std::string_view bytes);
   void StartAtNode(int root);
   void ConsumeToken(TokenId token);
   void RemoveUnusedFrames();

@@ -228,19 +228,72 @@ TEST(GrammarMatcherTest, SecondDrawDoesNotPostponeTheDecision) {
   EXPECT_EQ(list_bytes("", '\n'), "");  // The model's own token is kept.
   EXPECT_EQ(list_bytes("", 'x'), "{");
   EXPECT_EQ(list_bytes(R"({")", 'x'), "a");
-  EXPECT_EQ(list_bytes(R"({"a":1.0)", '5'), ",");
+  EXPECT_EQ(list_bytes(R"({"a":1.0)", '5'), "\t\n\r ,");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":")", 'x'), " 1");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":3)", '}'), "123456789");
-  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", ','), "}");
-  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '.'), "}");
-  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '-'), "0123456789}");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", ']'), "\t\n\r }");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '.'), "\t\n\r }");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81 )", ','), "}");
 }
 
-TEST(GrammarMatcherTest, SecondDrawKeepsDigitsAfterACommaOnlyAtTheTopLevel) {
+// Returns the bytes of the second mask after `output` and a draw of `token`.
+std::string ListSecondDrawBytes(const char* schema, std::string_view output,
+                                char token) {
+  const TokenIndex index(MakeTestVocabulary(0));
+  GrammarMatcher matcher(CompileTestSchema(schema).value(), index);
+  return ListAllowedBytes(ComputeMaskAfterDraw(matcher, output, token));
+}
+
+TEST(GrammarMatcherTest, NumberMayContinueUnlessTheMaskedTokenEndsIt) {
+  constexpr char kSchema[] = R"({"properties": {"a": {"type": "number"}}})";
+
+  const auto list_after_comma = [&](float space_logit) {
+    const TokenIndex index(MakeTestVocabulary(0));
+    GrammarMatcher matcher(CompileTestSchema(kSchema).value(), index);
+    return ListAllowedBytes(
+        ComputeMaskAfterDraw(matcher, R"({"a":15)", ',',
+                             {{'5', -6}, {'.', -1}, {' ', space_logit}}));
+  };
+  EXPECT_EQ(list_after_comma(-9), "\t\n\r 5}");
+  EXPECT_EQ(list_after_comma(-7), "\t\n\r }");
+  EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({"a":1.5)", ','), "\t\n\r }");
+  EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({"a":1e5)", ','), "\t\n\r }");
+  EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({"a":1e5)", 'm'), "\t\n\r }");
+  for (const char token : {'x', '*', '-'}) {
+    EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({"a":4.5)", token),
+              "\t\n\r 0123456789Ee}");
+  }
+}
+
+TEST(GrammarMatcherTest, SecondDrawKeepsWhatAStringNeeds) {
+  EXPECT_EQ(ListSecondDrawBytes(R"({"pattern": "^[12]+\"$"})", R"("2)", 'x'),
+            "12\\");
+  EXPECT_EQ(ListSecondDrawBytes(R"({"pattern": "^[12]+\\t$"})", R"("2)", 'x'),
+            "12\\");
+  EXPECT_EQ(ListSecondDrawBytes(R"({"pattern": "^[12]+a$"})", R"("2)", 'x'),
+            "12a");
+  EXPECT_EQ(
+      ListSecondDrawBytes(R"({"enum": ["2\"", "2 cm", "2m"]})", R"("2)", 'x'),
+      " \\m");
+}
+
+TEST(GrammarMatcherTest, SecondDrawSelectsTheNextRequiredKey) {
+  constexpr char kSchema[] =
+      R"({"properties": {"r": {}, "o": {}, "a": {}, "b": {}},
+                                 "required": ["a", "r"]})";
+
+  EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({")", 'x'), "r");
+  EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({")", 'a'), "");  // It is kept.
+  EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({"o":1,"r":1,")", 'x'), "a");
+  EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({"r":1,"a":1,")", 'x'), "bo");
+}
+
+TEST(GrammarMatcherTest, SecondDrawKeepsDigitsAfterACommaOnlyOutsideArrays) {
   const TokenIndex index(MakeTestVocabulary(0));
   const auto allows_digit = [&](const char* schema, std::string_view output) {
     GrammarMatcher matcher(CompileTestSchema(schema).value(), index);
-    return IsTokenAllowed(ComputeMaskAfterDraw(matcher, output, ','), '2');
+    return IsTokenAllowed(
+        ComputeMaskAfterDraw(matcher, output, ',', {{'2', -5}}), '2');
   };
 
   EXPECT_TRUE(allows_digit(R"({"type": "integer"})", "1"));
@@ -261,9 +314,10 @@ TEST(GrammarMatcherTest, MaskedPointEndsAnIntegerUnlessADigitIsLikely) {
   for (const char* schema :
        {R"({"items": {"type": "integer"}})",
         R"({"items": {"type": "integer"}, "uniqueItems": true})"}) {
-    EXPECT_EQ(list_bytes(schema, {{'5', -4}, {'0', -4}}), ",]");
-    EXPECT_EQ(list_bytes(schema, {{'5', -3}, {'0', -4}, {'e', -1}}), ",5]");
-    EXPECT_EQ(list_bytes(schema, {{'0', -3}}), ",0]");
+    EXPECT_EQ(list_bytes(schema, {{'5', -4}, {'0', -4}}), "\t\n\r ,]");
+    EXPECT_EQ(list_bytes(schema, {{'5', -3}, {'0', -4}, {'e', -1}}),
+              "\t\n\r ,5]");
+    EXPECT_EQ(list_bytes(schema, {{'0', -3}}), "\t\n\r ,0]");
   }
   // An integer that cannot end has no other continuation.
   EXPECT_EQ(list_bytes(R"({"items": {"type": "integer", "minimum": 100}})", {}),

@@ -41,6 +41,7 @@ struct UsedKeys {
   int count = 0;
   int required_count = 0;
   std::vector<bool> has_declared_key;  // Empty if the keys are ordered.
+  std::vector<bool> is_required_key;  // Empty if they are, or none is required.
   std::shared_ptr<UndeclaredKey> last_undeclared_key;
   mutable std::shared_ptr<const std::vector<std::string_view>> sorted_keys;
   mutable bool is_last_key_sorted = false;  // All earlier ones are.
@@ -148,7 +149,14 @@ MemberState::MemberState(const wire::Grammar& grammar,
       node_(&node),
       keys_(std::move(keys)),
       phase_(keys_ ? Phase::kAfterValue : Phase::kFirstKey) {
-  if (!keys_) keys_ = std::make_shared<UsedKeys>();
+  if (keys_) return;
+  const auto no_keys = std::make_shared<UsedKeys>();
+  if (!node.is_ordered() && !node.required_keys().empty()) {
+    no_keys->is_required_key.resize(node.literals_size());
+    for (const int index : node.required_keys())
+      no_keys->is_required_key[index] = true;
+  }
+  keys_ = no_keys;
 }
 
 MemberState::Result MemberState::ConsumeByte(int byte, bool is_closing) {
@@ -186,6 +194,7 @@ void MemberState::ForEachKeyState(
   if (begin < end) {
     key.phase_ = Phase::kDeclaredKey;
     key.name_ = NameState(begin, end);
+    key.has_key_byte_ = false;
     visit(key);
   }
   if (!is_complete || !CanAddOptionalKey()) return;
@@ -218,7 +227,17 @@ KeyRange MemberState::FindBlockingKeys() const {
   return FindExcludedKeys();
 }
 
+const std::string* MemberState::FindNextRequiredKey() const {
+  if (phase_ != Phase::kDeclaredKey || has_key_byte_ || node_->is_ordered())
+    return nullptr;
+  for (const int index : node_->required_keys()) {
+    if (IsAvailableKey(index)) return &node_->literals(index);
+  }
+  return nullptr;
+}
+
 MemberState::Result MemberState::ConsumeDeclaredByte(int byte) {
+  has_key_byte_ = true;
   const auto result =
       name_.ConsumeByte(*grammar_, *node_, byte,
                         [this](int index) { return IsAvailableKey(index); });
@@ -281,7 +300,7 @@ bool MemberState::CanAddOptionalKey() const {
 }
 
 bool MemberState::IsRequiredKey(int index) const {
-  return std::ranges::binary_search(node_->required_keys(), index);
+  return !keys_->is_required_key.empty() && keys_->is_required_key[index];
 }
 
 bool MemberState::IsAvailableKey(int index) const {

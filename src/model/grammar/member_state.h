@@ -46,6 +46,10 @@ class MemberState {
   // unless none can leave it without a completion.
   KeyRange FindBlockingKeys() const;
 
+  // After a key's opening quote, returns the first required key in the order of
+  // the schema that the object lacks, if others may precede it. Otherwise null.
+  const std::string* FindNextRequiredKey() const;
+
   const std::shared_ptr<const UsedKeys>& keys() const { return keys_; }
   int value_node() const { return node_->children(child_index_); }
 
@@ -80,7 +84,8 @@ class MemberState {
   SpaceState space_;
   int child_index_ = 0;  // Of the current key's value.
   Phase phase_;
-  bool is_closing_ = false;  // When the current member started.
+  bool has_key_byte_ = false;  // Of a declared key.
+  bool is_closing_ = false;    // When the current member started.
 };
 
 }  // namespace moeserve

@@ -177,10 +177,15 @@ class SchemaCompiler {
   absl::StatusOr<std::vector<const json::value*>> ListEnumValues(
       const SchemaKeywords& keywords) {
     ASSIGN_OR_RETURN(const StringRule rule, keywords.GetStringRule());
-    return keywords.ListEnumValues([&](std::string_view text) {
+    auto values = keywords.ListEnumValues([&](std::string_view text) {
       return AddKeywordName(GetPatternKeyword(keywords),
                             builder_.MatchesRule(rule, text));
     });
+    if (values.ok() || keywords.Find("format") == nullptr) return values;
+    // A format that no value has, as `time` for "09:00", is an annotation.
+    SchemaKeywords other_keywords = keywords;
+    other_keywords.Take("format");
+    return ListEnumValues(other_keywords);
   }
 
   int CompileConstants(const std::vector<const json::value*>& values) {

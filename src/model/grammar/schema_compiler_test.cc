@@ -359,6 +359,9 @@ TEST(SchemaCompilerTest, FiltersEnumsByTheOtherKeywords) {
       {"1", "0.5", "1.0", "0.5e0"}, {"12", R"("a")", "null"});
   ExpectLanguage(R"({"enum": ["2026-01-01", "never"], "format": "date"})",
                  {R"("2026-01-01")"}, {R"("never")"});
+  ExpectLanguage(
+      R"({"enum": ["09:00", "9"], "format": "time", "minLength": 2})",
+      {R"("09:00")"}, {R"("9")", R"("09:00:00Z")"});
   ExpectLanguage(R"({"const": {"a": [1, "é"], "b": null}})",
                  {R"({ "b": null, "a": [1.0, "\u00e9"] })"},
                  {R"({"a":[1],"b":null})", R"({"a":[1,"é"]})"});
