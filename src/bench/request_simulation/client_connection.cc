@@ -7,6 +7,7 @@ namespace moeserve::request_simulation {
 namespace {
 
 constexpr Duration kSendTimeout = 3s;
+constexpr Duration kAcknowledgementTimeout = 400ms;  // As in ResetPolicy.
 constexpr uint64_t kSendBufferSize = 500;
 
 }  // namespace
@@ -187,10 +188,14 @@ void ClientConnection::StartSendTimeout() {
   });
 }
 
-// The reset waits for the acknowledgement of the bytes in flight.
+// The reset waits for the acknowledgement of the bytes in flight, until that is
+// overdue.
 void ClientConnection::Abort() {
   is_aborting_ = true;
-  if (acknowledged_offset_ == sent_offset_) Reset();
+  if (acknowledged_offset_ == sent_offset_) return Reset();
+  environment_.Schedule(2 * delay_ + kAcknowledgementTimeout, [this] {
+    if (!is_server_closed_) Reset();
+  });
 }
 
 void ClientConnection::Reset() {

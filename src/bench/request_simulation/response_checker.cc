@@ -254,10 +254,21 @@ void ResponseChecker::CheckChoice(const json::object& choice,
   CheckFinishReason(choice, prompt_index, position);
 }
 
+bool ResponseChecker::IsSendingArrayBody() const {
+  return attempt_.request->plan.prompt_count > 1 &&
+         std::ranges::any_of(history_.attempts, [this](const Attempt& other) {
+           return other.request == attempt_.request &&
+                  other.kind == Attempt::Kind::kPost &&
+                  other.http_status == 200 && !other.is_fully_read &&
+                  other.connection->has_exchange();
+         });
+}
+
 void ResponseChecker::CheckCancelRecord(const json::object& record) {
   outcome_ = GetString(record, "status");
-  // A live owner has not settled in time, and the record is provisional. One
-  // that is silent for 3 s is superseded, which a reply shows within 1 s.
+  // A fault or the body of an array keeps a live owner from settling in time,
+  // and the record is provisional. An owner that is silent for 3 s is
+  // superseded, which a reply shows within 1 s.
   const in_memory::RequestRow* row =
       FindRow(store_, *attempt_.request, attempt_.prompt_index);
   const bool has_silent_owner =
@@ -265,7 +276,8 @@ void ResponseChecker::CheckCancelRecord(const json::object& record) {
       store_.leases().IsExpired(*row->lease_id, std::chrono::seconds(4));
   if (outcome_ == "running" && record.at("usage_is_final") == false &&
       !has_silent_owner &&
-      Clock::now() >= attempt_.send_time + std::chrono::milliseconds(4800)) {
+      Clock::now() >= attempt_.send_time + std::chrono::milliseconds(4800) &&
+      (Clock::now() >= history_.first_fault_time || IsSendingArrayBody())) {
     return environment_.Count("cancel: request is still running");
   }
   environment_.Require(outcome_ == "cancelled" || outcome_ == "completed",

@@ -43,6 +43,9 @@ class ResponseChecker final : public ClientConnection::Listener {
   void CountResumedFeatures();
   void CheckFinishReason(const boost::json::object& choice, int prompt_index,
                          int token_count);
+  // Returns true if the gateway holds a connection with a body of the
+  // attempt's array of prompts.
+  bool IsSendingArrayBody() const;
   void CheckCancelRecord(const boost::json::object& record);
   void CheckError(const boost::json::object& error);
   bool IsRetryableErrorJustified(const std::string& code) const;

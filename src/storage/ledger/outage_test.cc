@@ -207,14 +207,19 @@ TEST_F(OutageTest, CancelCountsTheSilenceOfAnOwnerFromTheEndOfAnOutage) {
     UPDATE availability SET start_time = now() - interval '20 min',
       last_renewal_time = now() + interval '1 day')"),
             kRunning);
-  // The owner may still be reconnecting.
+  // The owner may still be reconnecting. A script has one value of now().
+  EXPECT_OK(connection.ExecuteScript(R"(
+    UPDATE availability SET start_time = now() - interval '3 s';
+    SELECT cancel_requests(ARRAY[id], ARRAY[tenant_id], ARRAY[true])
+    FROM requests)"));
+  EXPECT_EQ(
+      QueryInteger("SELECT count(*) FROM requests WHERE status = 'running'"),
+      1);
   item.can_supersede = true;
-  EXPECT_EQ(cancel_after(
-                "UPDATE availability SET start_time = now() + interval '1 h'"),
-            kRunning);
-  EXPECT_EQ(cancel_after(
-                "UPDATE availability SET start_time = now() - interval '4 s'"),
-            kCancelled);
+  EXPECT_EQ(
+      cancel_after(
+          "UPDATE availability SET start_time = now() - interval '3.001 s'"),
+      kCancelled);
 }
 
 TEST_F(OutageTest, StartsWhilePostgresIsDown) {
