@@ -66,6 +66,9 @@ void BodyResponder::Advance() {
 // The exchange is normally held until the settlement, so that the connection's
 // next request sees the bill. A slow ledger must not hold it for long.
 void BodyResponder::HandleTick() {
+  // The deadline of a cancel does not wait for the tenant's backlog turn.
+  if (state_ == State::kMeasuring && HasPendingCancel())
+    AdvanceUnlessFinished();
   if (state_ == State::kSending) {
     for (size_t index = 0; index < runners().size(); ++index) {
       if (runners()[index]->is_ending()) continue;

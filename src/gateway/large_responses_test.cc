@@ -34,6 +34,24 @@ class LargeResponseTest : public GatewayFixture {
     WaitForEnd(Send("GET", "/v1/usage"));  // Lets further turns run.
   }
 
+  // Returns the number of backlog turns until `client` has its status.
+  int CountTurnsUntilResponse(const FakeExchange& client) {
+    int turn_count = 0;
+    WaitUntil([&] {
+      backlog_loop_.restart();
+      turn_count += backlog_loop_.poll_one();
+      return client.has_response();
+    });
+    return turn_count;
+  }
+
+  // From then on, a backlog turn runs only when `backlog_loop_` is polled.
+  void SuspendBacklogQueue() {
+    context_->backlog_queue =
+        std::make_shared<TimeSlicedQueue>(backlog_loop_, Duration::zero());
+  }
+
+  boost::asio::io_context backlog_loop_;
   const std::string body_ = MakeBody(1000, R"("logprobs":0,"n":2,"seed":1)");
 };
 
@@ -67,6 +85,44 @@ TEST_F(LargeResponseTest, EachTurnOfTheEventLoopWritesABoundedPart) {
 
   EXPECT_GT(client.response().body.size(), 1'000'000);
   EXPECT_LT(max_turn_size, 140'000);
+}
+
+TEST_F(LargeResponseTest, EachBacklogTurnMeasuresABoundedByteCount) {
+  SuspendBacklogQueue();
+  // Four choices have fewer tokens than a turn may decode.
+  const FakeExchange& client =
+      SendBody(MakeBody(1000, R"("logprobs":0,"n":4)"));
+
+  const int turn_count = CountTurnsUntilResponse(client);
+
+  EXPECT_GT(client.content_length(), 140'000);
+  EXPECT_GE(turn_count, client.content_length() / 140'000.0);
+}
+
+TEST_F(LargeResponseTest, EachBacklogTurnMeasuresABoundedTokenCount) {
+  SuspendBacklogQueue();
+  const FakeExchange& client = SendBody(MakeBody(1000, R"("n":32)"));
+
+  // A turn ends with the choice that exceeds 4,096 tokens.
+  EXPECT_GE(CountTurnsUntilResponse(client), 32 / 5.0);
+}
+
+TEST_F(LargeResponseTest, BodyThatIsCancelledDuringItsMeasurementGets409) {
+  SuspendBacklogQueue();
+  FakeExchange& client = SendBody(MakeBody(1000, R"("logprobs":0,"n":32)"));
+  WaitUntil([this] {
+    backlog_loop_.restart();
+    return backlog_loop_.poll_one() == 1;
+  });
+  const std::string id = context_->owners.begin()->first.first;
+
+  const FakeExchange& cancel =
+      WaitForEnd(Send("POST", "/v1/requests/" + id + "/cancel"));
+
+  EXPECT_EQ(cancel.GetBodyField("/status"), "cancelled");
+  EXPECT_EQ(WaitForEnd(client).response().status, 409);
+  EXPECT_EQ(client.GetBodyField("/error/code"), "request_cancelled");
+  ExpectRecord(id, "cancelled", 0);
 }
 
 TEST_F(LargeResponseTest, BodyThatEndsEarlyIsBilledItsDeliveredPieces) {
