@@ -1,6 +1,7 @@
 """Safety promises under particular workloads, with a few faults. No time bound is checked."""
 
 import os
+import re
 
 from faults.testing import run_harness
 from harness.load import NO_ADMISSION_LIMITS
@@ -38,6 +39,21 @@ def test_promises_hold_for_conversations(tmp_path):
 
     assert history.counts["cached tokens"] > 0
     assert history.counts["ledger completed"] > 0
+
+
+def test_promises_hold_when_only_the_spools_have_the_deliveries(tmp_path):
+    """Slow expert calls keep streams running through the outage on a machine of any speed."""
+    history = run_harness(
+        tmp_path, "--rate=20", "--nodes=2", "--expert-host-flag=--fault-delay-fraction=1",
+        "--expert-host-flag=--fault-delay=0.002",
+        *(f"--orchestrator-flag={flag}" for flag in NO_ADMISSION_LIMITS),
+        "--fault-count=2", "--faults", "all:kill_all_without_ledger")
+
+    assert any(re.search(r"replayed [1-9]\d* records", path.read_text())
+               for path in history.directory.glob("logs/gateway-*.log"))
+    assert history.counts["ledger completed"] > 0
+    for fault in history.run["faults"]:
+        assert fault.get("packet_count") != 0, f"the fault matched no packet: {fault}"
 
 
 def test_promises_hold_for_schemas_and_tool_calls(tmp_path):

@@ -15,7 +15,7 @@ import time
 from faults import ledger_faults, network
 from faults.connection import BlockingClient
 from faults.schedule import (ISOLATED_EXIT_SECONDS, ISOLATION_SECONDS, KINDS_BY_ROLE, NETWORK_KINDS,
-                             PEER_ROLES)
+                             PEER_ROLES, is_total)
 from harness.program import BINARY, run_moeserve, wait_until
 
 MODEL_KINDS = ("other_model", "corrupt_weights", "truncated_weights")
@@ -111,7 +111,7 @@ class Injector:
         nodes = self._get_nodes(fault["role"])
         with contextlib.ExitStack() as locks, contextlib.ExitStack() as isolation:
             for role, lock in self._role_locks.items():
-                if fault["kind"] == "kill_all" or role == fault["role"]:
+                if is_total(fault["kind"]) or role == fault["role"]:
                     locks.enter_context(lock)
             if not self._ledger.is_recovered:  # No promise covers a further fault.
                 return []
@@ -120,12 +120,12 @@ class Injector:
             if "upgraded_node" in fault:
                 nodes = [node for node in nodes if node.name == fault["upgraded_node"]]
                 nodes[0].command = [str(BINARY), *nodes[0].command[1:]]
-            elif fault["kind"] != "kill_all":
+            elif not is_total(fault["kind"]):
                 nodes = [self._select_node(nodes, generator)]
             if fault["kind"] == "empty_disk":  # The gateways of a host share their spool.
                 nodes = [node for node in self._nodes if node.name == nodes[0].name]
             if fault["kind"] in ISOLATED_EXIT_SECONDS:
-                earlier_logs.append(isolation.enter_context(self._isolate_gateway(nodes[0])))
+                earlier_logs.append(isolation.enter_context(self._isolate_gateways(nodes)))
                 fault = fault | {"kind": fault["kind"].removesuffix("_without_ledger")}
             log = fault | {"nodes": [node.name for node in nodes], "address": nodes[0].address,
                            "start_time": time.time()}
@@ -184,12 +184,14 @@ class Injector:
         return network.drop_packets(links, log)
 
     @contextlib.contextmanager
-    def _isolate_gateway(self, node):
-        """Yields the log of a fault that separates it from the ledger and from every relay."""
-        log = {"role": node.role, "kind": "cut_link", "peer_role": "postgres",
-               "nodes": [node.name], "start_time": time.time()}
-        with network.drop_packets([(node, peer) for peer in self._nodes if peer is not node
-                                   and peer.role in ("gateway", "postgres")], log):
+    def _isolate_gateways(self, nodes):
+        """Yields the log of a fault that cuts the gateways' links to the ledger and their peers."""
+        gateways = [node for node in nodes if node.role == "gateway"]
+        log = {"role": "gateway", "kind": "cut_link", "peer_role": "postgres",
+               "nodes": [node.name for node in gateways], "start_time": time.time()}
+        with network.drop_packets([(node, peer) for node in gateways for peer in self._nodes
+                                   if peer is not node and peer.role in ("gateway", "postgres")],
+                                  log):
             time.sleep(ISOLATION_SECONDS)
             yield log
         log["end_time"] = time.time()

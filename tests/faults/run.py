@@ -25,8 +25,8 @@ from faults.nodes import COMPUTE_ROLES, run_nodes
 from faults.probes import find_logged_secrets, measure_session_release, wait_for_idle_release
 from faults.record import (add_load_arguments, create_tenants, get_status, list_gateway_processes,
                            record_history)
-from faults.schedule import (ALL_FAULTS, DISK_FAULTS, REPLICA_FAULTS, SLOW_FAULT, draw_schedule,
-                             make_upgrade_schedule)
+from faults.schedule import (ALL_FAULTS, DISK_FAULTS, REPLICA_FAULTS, SLOW_FAULT, SPOOL_FAULT,
+                             draw_schedule, make_upgrade_schedule)
 from faults.workers import INITIAL_WORKER_COUNT
 from harness.checkpoints import import_model_like_presets
 from harness.program import BINARY, wait_until
@@ -50,7 +50,7 @@ def parse_arguments():
                         help="glob patterns over: " + " ".join(map(":".join, ALL_FAULTS))
                         + "; with --deployment, also " + " ".join(map(":".join, REPLICA_FAULTS))
                         + "; by their full names, also "
-                        + " ".join(map(":".join, [SLOW_FAULT, *DISK_FAULTS])))
+                        + " ".join(map(":".join, [SLOW_FAULT, SPOOL_FAULT, *DISK_FAULTS])))
     parser.add_argument("--deployment", action="store_true",
                         help="install the output of deploy/generator on hosts made of namespaces, "
                         "with TLS and three ledger hosts, instead of using `moeserve up`")
@@ -86,7 +86,7 @@ def parse_arguments():
         fault_type for fault_type in ALL_FAULTS + REPLICA_FAULTS * arguments.deployment
         if any(fnmatch.fnmatch(":".join(fault_type), pattern) for pattern in arguments.faults)]
     arguments.fault_types += [
-        fault_type for fault_type in [SLOW_FAULT] + DISK_FAULTS * arguments.deployment
+        fault_type for fault_type in [SLOW_FAULT, SPOOL_FAULT] + DISK_FAULTS * arguments.deployment
         if ":".join(fault_type) in arguments.faults]
     if arguments.workers:  # A worker may be stopped before it has reported the damage.
         arguments.fault_types = [(role, kind) for role, kind in arguments.fault_types

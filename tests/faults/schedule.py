@@ -5,12 +5,14 @@ import random
 NETWORK_KINDS = ["partition", "drop_inbound", "drop_outbound"]
 COMMON_KINDS = ["kill", "freeze", "drain", *NETWORK_KINDS]
 # The gateway reaches neither the ledger nor a peer from ISOLATION_SECONDS before its signal until
-# its exit. A drain lasts for the settlement timeout.
+# its exit, except through an orchestrator. A drain lasts for the settlement timeout.
 ISOLATION_SECONDS = 2
 ISOLATED_EXIT_SECONDS = {"kill_without_ledger": ISOLATION_SECONDS,
-                         "drain_without_ledger": ISOLATION_SECONDS + 10}
+                         "drain_without_ledger": ISOLATION_SECONDS + 10,
+                         "kill_all_without_ledger": ISOLATION_SECONDS}
 KINDS_BY_ROLE = {
-    "gateway": [*COMMON_KINDS, "cut_link", "empty_disk", *ISOLATED_EXIT_SECONDS],
+    "gateway": [*COMMON_KINDS, "cut_link", "empty_disk", "kill_without_ledger",
+                "drain_without_ledger"],
     "orchestrator": [*COMMON_KINDS, "cut_link", "damage_frames", "other_model"],
     "expert-host": [*COMMON_KINDS, "cut_link", "damage_frames", "other_model", "corrupt_weights",
                     "truncated_weights"],
@@ -36,6 +38,9 @@ DISK_FAULTS = [("postgres", kind) for kind in (
     "full_disk", "slow_disk", "unreadable_disk", "failed_promotion")]
 # Makes passes too slow for the gap limit, so that streams migrate. No glob pattern selects it.
 SLOW_FAULT = ("orchestrator", "slow")
+# No gateway can relay, and no orchestrator keeps its copy of a spool, so only the spool files have
+# the deliveries of the last ISOLATION_SECONDS. No glob pattern selects it.
+SPOOL_FAULT = ("all", "kill_all_without_ledger")
 UPGRADE_ORDER = ("controller", "expert-host", "orchestrator", "gateway")
 UPGRADE_INTERVAL_SECONDS = 6
 WARM_UP_SECONDS = 3
@@ -43,6 +48,10 @@ RECOVERY_SECONDS = 3
 LONG_FAULT_FRACTION = 0.08
 FAILOVER_FAULT_FRACTION = 0.3
 REPLICATION_RECOVERY_SECONDS = 15
+
+
+def is_total(kind):
+    return kind.startswith("kill_all")
 
 
 def draw_duration(generator, is_replica):
@@ -69,7 +78,7 @@ def draw_schedule(seed, fault_types, fault_count, mean_interval, is_replicated):
     """
     if is_replicated and fault_types:
         fault_types = fault_types + (fault_count // len(fault_types) - 1) * [
-            (role, kind) for role, kind in fault_types if role != "postgres" and kind != "kill_all"]
+            (role, kind) for role, kind in fault_types if role != "postgres" and not is_total(kind)]
     generator = random.Random(f"faults {seed}")
     free_times = dict.fromkeys(KINDS_BY_ROLE, 0)
     schedule, pending_types = [], []
@@ -79,7 +88,7 @@ def draw_schedule(seed, fault_types, fault_count, mean_interval, is_replicated):
 
         def get_start(fault_type):
             role, kind = fault_type
-            return max(offset, *(free_times.values() if kind == "kill_all" else [free_times[role]]))
+            return max(offset, *(free_times.values() if is_total(kind) else [free_times[role]]))
 
         role, kind = min(pending_types, key=get_start)
         pending_types.remove((role, kind))
@@ -87,7 +96,7 @@ def draw_schedule(seed, fault_types, fault_count, mean_interval, is_replicated):
         duration = draw_duration(generator, is_replicated and role == "postgres")
         schedule.append({"offset": offset, "duration": duration, "role": role, "kind": kind,
                          "seed": generator.getrandbits(32)})
-        for busy_role in free_times if kind == "kill_all" else [role]:
+        for busy_role in free_times if is_total(kind) else [role]:
             free_times[busy_role] = offset + duration + ISOLATED_EXIT_SECONDS.get(kind, 0) + (
                 REPLICATION_RECOVERY_SECONDS if is_replicated and role in ("postgres", "all")
                 else RECOVERY_SECONDS)
