@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "protocol/cluster/cluster_table.h"
 #include "protocol/expert/expert_mask.h"
@@ -14,6 +15,8 @@ namespace {
 // A read spends most of its time on page faults and its checksum, so more would
 // take the cores from the calls that the host is serving.
 constexpr int kMaxBackgroundReadCount = 2;
+// A collapse to huge pages delays other loads, which usually follow at once.
+constexpr Duration kCollapseDelay = std::chrono::seconds(1);
 
 ResidencyPolicy::Options MakeResidencyOptions(
     const ExpertStore& store, const ExpertHostOptions& options) {
@@ -50,7 +53,9 @@ BlockCache::BlockCache(boost::asio::io_context& event_loop,
       read_executor_(
           options.load_executor != nullptr
               ? *options.load_executor
-              : read_pool_.emplace(options.load_thread_count, "load")) {}
+              : read_pool_.emplace(options.load_thread_count, "load")) {
+  if (read_pool_) collapse_pool_.emplace(/*thread_count=*/1, "collapse");
+}
 
 bool BlockCache::StartLoads(const ResidencyPolicy::LoadRequest& request,
                             Priority priority) {
@@ -87,6 +92,7 @@ void BlockCache::ReleaseIdleBlocks() {
   for (int layer = 0; layer < store_.config().layer_count; ++layer) {
     ReleaseMemory(layer, residency_.ReleaseIdleExperts(layer, now));
   }
+  if (!is_collapsing_) SubmitCollapses(now);
 }
 
 void BlockCache::SubmitReads() {
@@ -114,7 +120,6 @@ void BlockCache::SubmitReads() {
                store_.ReadExpert(load.layer, load.expert,
                                  arena_.GetWeights(load.layer, load.expert));
            poster_.Post([=, this] { FinishRead(load, status); });
-           arena_.CollapseHugePages(load.layer, load.expert);
          }});
   }
 }
@@ -125,6 +130,9 @@ void BlockCache::FinishRead(LoadQueue::Load load, const absl::Status& status) {
   if (status.ok()) {
     metrics_.loaded_bytes.Increment(store_.GetExpertByteSize());
     AddResidentExperts(1);
+    if (collapse_pool_)
+      collapse_times_[{load.layer, load.expert}] =
+          Clock::now() + kCollapseDelay;
   } else {
     spdlog::error("cannot load an expert: {}", std::string(status.message()));
     metrics_.load_failures.Increment();
@@ -132,6 +140,22 @@ void BlockCache::FinishRead(LoadQueue::Load load, const absl::Status& status) {
   }
   SubmitReads();
   on_load_finished_(load.layer);
+}
+
+void BlockCache::SubmitCollapses(TimePoint now) {
+  std::vector<std::pair<int, int>> experts;
+  for (const auto& [expert, time] : collapse_times_) {
+    if (time <= now) experts.push_back(expert);
+  }
+  if (experts.empty()) return;
+  for (const auto& expert : experts) collapse_times_.erase(expert);
+  is_collapsing_ = true;
+  collapse_pool_->Submit(
+      {1, [this, experts = std::move(experts)](int /*task_index*/) {
+         for (const auto& [layer, expert] : experts)
+           arena_.CollapseHugePages(layer, expert);
+         poster_.Post([this] { is_collapsing_ = false; });
+       }});
 }
 
 void BlockCache::ReleaseMemory(int layer, ExpertMask experts) {

@@ -3,7 +3,9 @@
 
 #include <boost/asio/io_context.hpp>
 #include <functional>
+#include <map>
 #include <optional>
+#include <utility>
 
 #include "base/task_pool.h"
 #include "base/timer.h"
@@ -51,12 +53,14 @@ class BlockCache {
   // Releases those of `blocks` that are warm, unpinned, and were loaded at
   // least an idle timeout ago.
   void ReleaseBlocks(int layer, ExpertMask blocks);
-  // Call it periodically. Also brings the metrics up to date.
+  // Call it periodically. Also updates the metrics, and converts recently
+  // loaded experts to huge pages.
   void ReleaseIdleBlocks();
 
  private:
   void SubmitReads();
   void FinishRead(LoadQueue::Load load, const absl::Status& status);
+  void SubmitCollapses(TimePoint now);
   void ReleaseMemory(int layer, ExpertMask experts);
   void AddResidentExperts(int expert_count);
 
@@ -71,6 +75,13 @@ class BlockCache {
   TimeIntegral resident_byte_seconds_;
   Timer bandwidth_timer_;
   LoopPoster poster_;
+  std::map<std::pair<int, int>, TimePoint>
+      collapse_times_;  // By layer and expert.
+  bool is_collapsing_ = false;
+  // One thread, because a collapse holds the kernel's lock of the address
+  // space, and the event loop waits for that in each commit and release.
+  // Absent with ExpertHostOptions::load_executor.
+  std::optional<TaskPool> collapse_pool_;
   // After the members that reads use, so that its reads finish first.
   std::optional<TaskPool> read_pool_;
   Executor& read_executor_;

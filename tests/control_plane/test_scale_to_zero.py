@@ -1,6 +1,7 @@
 """Expert hosts release their memory when idle, as measured from outside the process."""
 
 import concurrent.futures
+import contextlib
 import os
 import random
 import re
@@ -132,6 +133,30 @@ def test_twenty_wake_cycles_leak_nothing(start_single_host):
     assert token_ids == [result["token_ids"] for result in cluster.run_reference(bodies)]
     wait_until(lambda: read_memory_bytes(pid, "RssAnon") < early_bytes + 2 * MIB, "the heap",
                timeout=10)
+
+
+def list_collapsing_threads(pid):
+    """Returns the ids of the threads that are blocked in madvise(MADV_COLLAPSE)."""
+    thread_ids = []
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if re.match(r"(28|233) \S+ 0x200000 0x19 ", (path / "syscall").read_text()):
+                thread_ids.append(path.name)
+    return thread_ids
+
+
+def test_one_thread_collapses_huge_pages(start_single_host):
+    """The event loop waits for each of them when it commits or releases a block."""
+    cluster, pid = start_single_host()
+    thread_ids = set()
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        future = executor.submit(run_request, cluster, make_body(0, prompt_length=30))
+        while not future.done():
+            thread_ids.update(list_collapsing_threads(pid))
+        future.result()
+
+    assert len(thread_ids) <= 1
 
 
 def test_serves_model_larger_than_memory_budget(start_single_host, model_directory):
