@@ -98,27 +98,30 @@ def test_sdk_accumulates_each_logprob_once_also_in_a_resume(cluster, client):
         assert (choice["logprobs"] or {"content": []})["content"] == expected[position + 1:]
 
 
-def test_sdk_ignores_keep_alive_comments(start_cluster):
-    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
-    client = cluster.make_client()
+def start_slow_cluster(start_cluster):
+    """A token takes 3.6 s. Frozen hosts would get a request refused if Node starts slowly."""
+    return start_cluster(expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.15"],
+                         orchestrator_flag=NO_ADMISSION_LIMITS)
 
-    with contextlib.ExitStack() as stack:
-        with freeze_processes(cluster.get_pids("expert-host")):
-            records = stack.enter_context(start_sdk(client, "streamChatCompletion", CHAT_BODY))
-            assert next(records) == {"status": 200}
-            assert next(records) == {"keep_alive": True}
+
+def test_sdk_ignores_keep_alive_comments(start_cluster):
+    cluster = start_slow_cluster(start_cluster)
+    body = CHAT_BODY | {"max_tokens": 2}
+
+    with start_sdk(cluster.make_client(), "streamChatCompletion", body) as records:
+        assert next(records) == {"status": 200}
+        assert next(records) == {"keep_alive": True}
         *_, result = records
 
     assert (result["result"]["choices"][0]["message"]["content"]
-            == cluster.run_reference([CHAT_BODY])[0]["text"])
+            == cluster.run_reference([body])[0]["text"] != "")
 
 
 def test_sdk_read_timeout_detects_a_silent_gateway(start_cluster):
-    cluster = start_cluster()
+    cluster = start_slow_cluster(start_cluster)
 
-    with (freeze_processes(cluster.get_pids("expert-host")),
-          start_sdk(cluster.make_client(), "streamCompletion", BODY,
-                    read_timeout_seconds=3) as records):
+    with start_sdk(cluster.make_client(), "streamCompletion", BODY,
+                   read_timeout_seconds=3) as records:
         assert next(records) == {"status": 200}
         with freeze_processes(cluster.get_pids("gateway")):
             start_time = time.monotonic()

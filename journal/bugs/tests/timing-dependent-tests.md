@@ -19,6 +19,14 @@ serve all. It has one burst again.
 `wait_for_segment()` also accepted pgBackRest's temporary file. A test that then made the repository unreadable lost that segment, and failed
 once in CI. Polling without a delay repeated the failure. It now waits for the renamed file.
 
+## Failures with 55% steal time
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_sdk_read_timeout_detects_a_silent_gateway` | It froze the expert hosts and then started Node. That took over 1.5 s, so the request got 503 | Slow expert calls hold the stream open. `test_sdk_ignores_keep_alive_comments` had the same race |
+| `test_long_gap_names_the_paused_node` | The machine also paused the gateway for 336 ms, which then logged `gateway_pause`, as documented | A trial in which another node logs a pause is repeated, up to ten times. The lines must now name the trial's request |
+| `test_twenty_wake_cycles_leak_nothing` | [A product bug](../serving/collapse-blocks-host-event-loop.md) | None |
+
 ## Changes that a later review, by models, judged looser
 
 | Test | Why it had changed | Now |
