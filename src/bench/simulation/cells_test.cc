@@ -162,6 +162,10 @@ TEST_F(CellsTest, LossOfTheFastestWorkerStallsOnlyItsStreamsForTwoSeconds) {
   ExpectOnlyShortStallsOfLostStreams(MakeLossOfTheFastestWorker(/*rate=*/62));
 }
 
+TEST_F(CellsTest, LossOfTheFastestWorkerNearCapacityStallsOnlyItsStreams) {
+  ExpectOnlyShortStallsOfLostStreams(MakeLossOfTheFastestWorker(/*rate=*/70));
+}
+
 TEST_F(CellsTest, KnownIssueLossOfTheFastestWorkerNearCapacity) {
   ExpectKnownIssue([](int seed) {
     ExpectOnlyShortStallsOfLostStreams(
