@@ -50,7 +50,9 @@ def validate_flag_value(role: str, name: str, value: object) -> tuple[bool, str]
                 f"{flag_type} seconds, such as 1.5, 250ms or 15min")
     if flag_type == "DURATION":  # Of the flags that delete records; see retention_flags.cc.
         is_ambiguous = is_number_in_range(text, 1e-9, MAX_AMBIGUOUS_DAY_COUNT, is_integer=False)
-        return parse_seconds(text) >= 0 and not is_ambiguous, "a duration with a unit, such as 90d"
+        return (parse_seconds(text) >= 0 and not is_ambiguous
+                and not text.strip().lower().endswith("m"),
+                "a duration with a unit other than m, such as 90d or 90min")
     if match := re.search(r"\{(.+)\}", flag_type):
         choices = match[1].split(",")
         return text in choices, f"one of {', '.join(choices)}"

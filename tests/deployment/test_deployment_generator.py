@@ -252,6 +252,7 @@ def test_gateways_share_the_endpoint_and_the_spool(tmp_path, settings, expected_
     ("gap-limit = 0.12", "gap-limit 0.12", "line 10"),
     ("[endpoint]", '[ledger]\nother-clients = ["a"]\n[endpoint]', "ledger.other-clients must be"),
     ("gap-limit = 0.12", "[flags.gateway]\nretention = 90", "retention must be a duration with a"),
+    ("gap-limit = 0.12", '[flags.gateway]\nretention = "90m"', "a unit other than m"),
     (TLS_SETTINGS, "", "set endpoint.plain-http = true"),
     (TLS_SETTINGS, "plain-http = false\n", "endpoint.certificate-file is required"),
     ("[endpoint]", "[endpoint]\nplain-http = true", "endpoint.certificate-file must be absent"),
