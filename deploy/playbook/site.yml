@@ -107,6 +107,17 @@
         fail_msg: No running controller would remain. Add the new controller first, and remove the old one in a second run
         quiet: true
 
+    # An orchestrator of the previous release can refuse the requests of a newer gateway.
+    - name: Require the gateways to be upgraded after the orchestrators
+      ansible.builtin.fail:
+        msg: >-
+          Nothing was changed. A gateway of {{ groups.moeserve_add_gateway | join(', ') }} is down or new, and would
+          start with the new package before the orchestrators. Start it first, or add it to the inventory in a second run
+      when:
+        - groups.moeserve_add_gateway is defined
+        - groups.moeserve_keep_gateway is defined
+        - groups.moeserve_upgrade_orchestrator is defined
+
 - name: Copy the files
   hosts: "{{ groups.moeserve_install | default([]) }}"
   gather_facts: false

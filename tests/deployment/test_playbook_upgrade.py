@@ -77,6 +77,12 @@ def test_upgrade_survives_a_broken_package_and_an_interruption_without_a_failed_
         primary = wait_for_replication(deployment)[0]
         client = deployment.create_tenant("acme")
 
+        deployment.hosts["worker-2"].run("systemctl", "stop", "moeserve-gateway-0.service")
+        assert not deployment.run_playbook(package_file, "A gateway of worker-2 is down or new")
+        assert list_hosts_with_version(deployment, "0.8.0") == list(ADDRESSES)
+        deployment.hosts["worker-2"].run("systemctl", "start", "moeserve-gateway-0.service")
+        wait_for_replication(deployment)
+
         with make_verified_load(client, deployment.model_directory) as load:
             [(first_host, first_unit)] = deployment.run_playbook(
                 build_broken_package(deployment.directory),

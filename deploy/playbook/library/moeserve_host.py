@@ -129,9 +129,15 @@ class Host:
                 steps.append("start")
             elif not self.is_current(unit):
                 steps.append(f"restart_{unit['role'].replace('-', '_')}")
+            if unit["role"] == "gateway" and not self.is_down(unit):
+                steps.append("keep_gateway")
+            elif unit["role"] == "gateway" and unit["name"] not in self.state["unverified"]:
+                steps.append("add_gateway")  # No earlier run has left it down.
             if unit["name"] == LEDGER_UNIT and is_healthy(unit) and self.is_primary(unit):
                 steps.append("primary")
         missing_files = self.list_missing_files()
+        if "moeserve.deb" in missing_files and "restart_orchestrator" in steps:
+            steps.append("upgrade_orchestrator")
         if missing_files:
             will_install = any(step.startswith(("start", "restart")) for step in steps)
             steps += ["install"] + ["install_only"] * (not will_install)

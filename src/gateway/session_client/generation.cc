@@ -13,6 +13,8 @@ namespace {
 
 // Bounds the cost of a refusal when every orchestrator is overloaded.
 constexpr size_t kMaxAttemptCount = 3;
+// From the previous release; see StartSession.grammar_id.
+constexpr std::string_view kGrammarRefusalReason = "has a malformed grammar";
 constexpr Duration kRecoveryRetryDelay = std::chrono::milliseconds(200);
 // A waiting replay looks this often for an orchestrator with free KV memory.
 constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(500);
@@ -131,8 +133,12 @@ RoutingRequest Generation::MakeRoutingRequest() const {
           .id_hash = std::hash<std::string>()(task_.request_id)};
 }
 
+bool Generation::HasRemainingAttempt() const {
+  return tried_addresses_.size() < kMaxAttemptCount + grammar_refusal_count_;
+}
+
 OrchestratorLink* Generation::SelectLink(const RoutingRequest& request) {
-  if (tried_addresses_.size() >= kMaxAttemptCount) return nullptr;
+  if (!HasRemainingAttempt()) return nullptr;
   return pool_.SelectLink(request, tried_addresses_);
 }
 
@@ -221,7 +227,7 @@ void Generation::StartSession() {
     }
   }
   tried_addresses_.push_back(link_->address());
-  command.set_has_alternative(tried_addresses_.size() < kMaxAttemptCount &&
+  command.set_has_alternative(HasRemainingAttempt() &&
                               pool_.HasCapacity(tried_addresses_));
   session_id_ = link_->StartSession(std::move(command), task_.request->grammar,
                                     routing_request, *this);
@@ -475,6 +481,7 @@ void Generation::HandleProgress() {
 
 void Generation::HandleRefusal(const std::string& reason) {
   refusal_reason_ = reason;
+  if (reason.ends_with(kGrammarRefusalReason)) ++grammar_refusal_count_;
   ReplaceSession(SessionMoveCause::kPreemption);
 }
 

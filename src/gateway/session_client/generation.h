@@ -121,6 +121,7 @@ class Generation : private SessionObserver {
   // Returns a choice that can adopt its migration, or else this one.
   const Generation* SelectLeader() const;
   RoutingRequest MakeRoutingRequest() const;
+  bool HasRemainingAttempt() const;
   OrchestratorLink* SelectLink(const RoutingRequest& request);
   wire::StartSession MakeStartCommand() const;
   void StartSession();
@@ -196,6 +197,7 @@ class Generation : private SessionObserver {
   std::optional<Migration> migration_;
 
   std::vector<std::string> tried_addresses_;
+  size_t grammar_refusal_count_ = 0;  // These are no sign of an overload.
   std::string refusal_reason_;
   FailoverLimit failover_limit_;
   TimePoint last_token_time_ = Clock::now();  // At first, the creation.
