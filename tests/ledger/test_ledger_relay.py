@@ -8,8 +8,9 @@ import pytest
 from harness.client import Client
 from harness.expectations import assert_usage
 from harness.known_issues import check_known_issue, mark_known_issue
+from harness.ledger import get_ledger
 from harness.ledger_proxy import restart_gateway, run_gateway_behind_proxy
-from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_status
+from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_record, wait_for_status
 from harness.program import run_moeserve, wait_until
 
 
@@ -48,6 +49,23 @@ def test_stream_completes_but_new_requests_are_refused(gateways):
     assert stream.read_to_end().is_done
     assert peer.get_json("/v1/usage")["completion_tokens"] == LONG_BODY["max_tokens"]
     assert "Retry-After" in wait_for_status(client, SHORT_BODY, 503).headers
+
+
+@mark_known_issue("the restart of a resume window is not relayed")
+def test_refusal_of_a_gateway_without_a_ledger_restarts_the_resume_window(two_gateway_cluster,
+                                                                          gateways):
+    client, peer, proxy = gateways
+    stream = peer.open_stream(LONG_BODY).read_tokens(5)
+    stream.close()
+    wait_for_record(peer, stream.request_id, "failed")
+    proxy.is_forwarding.clear()
+
+    assert client.request("GET", f"/v1/requests/{stream.request_id}/stream").status == 503
+
+    ledger = get_ledger(two_gateway_cluster)
+    with check_known_issue():
+        wait_until(lambda: ledger.run_sql("SELECT count(retry_at) FROM streams") == ["1"],
+                   "the restart of the window", timeout=2)
 
 
 def test_key_rotation_reaches_a_gateway_without_a_ledger(two_gateway_cluster, gateways):

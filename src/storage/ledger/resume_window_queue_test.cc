@@ -1,4 +1,6 @@
 #include "storage/ledger/ledger_fixture_testing.h"
+#include "storage/ledger/request_store.h"
+#include "storage/ledger/schema.h"
 
 namespace moeserve {
 namespace {
@@ -29,6 +31,29 @@ TEST_F(ResumeWindowQueueTest, KeepsARequestThatEndsAfterTheRefusal) {
   EXPECT_EQ(QueryInteger("SELECT delete_content('0 s', 10)"), 1);
   EXPECT_TRUE(Find(gateway, refused.request_id)->has_content);
   EXPECT_EQ(QueryInteger("SELECT delete_content('-51 s', 10)"), 1);
+}
+
+TEST_F(ResumeWindowQueueTest, KeepsARequestWhoseWindowEndsInAnOutage) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  const AcceptItem item{MakeRequest()};
+  ASSERT_OK(AcceptRequests(/*lease_id=*/1, connection, {&item, 1}));
+  ReportTokens(connection, item.id, 3);
+  const auto count_streams_after = [&](const char* script) {
+    EXPECT_OK(connection.ExecuteScript(script));
+    EXPECT_OK(RunMaintenance(connection, options_));
+    return QueryInteger("SELECT count(*) FROM streams");
+  };
+
+  EXPECT_EQ(count_streams_after(R"(
+    UPDATE streams SET ended_at = now() - interval '16 min';
+    UPDATE availability SET start_time = now() - interval '1 hour',
+                            last_renewal_time = now() - interval '2 min')"),
+            1);
+  EXPECT_EQ(count_streams_after("SELECT renew_lease(1)"), 1);
+  EXPECT_EQ(count_streams_after(R"(
+    UPDATE availability SET start_time = now() - interval '76 s',
+                            last_renewal_time = now() + interval '1 min')"),
+            0);
 }
 
 TEST_F(ResumeWindowQueueTest, FloodOfOneTenantDelaysNoOther) {

@@ -28,7 +28,7 @@ class RetentionTest : public LedgerTest {
     ASSERT_OK(AcceptRequests(/*lease_id=*/1, connection, {&item, 1}));
     ReportTokens(connection, item.id, 3);
     ASSERT_OK(connection.ExecuteScript(
-        "UPDATE streams SET ended_at = now() - interval '5 min'"));
+        "UPDATE streams SET ended_at = now() - interval '10 min'"));
   }
 
   int64_t CountRequests() const {

@@ -85,6 +85,18 @@ BEGIN
   RETURN row_limit;
 END $$;
 
+-- A resume that is refused in an outage cannot restart its window. So what has expired
+-- meanwhile is kept until its client has followed the longest retry hint. After an outage of
+-- over 5 minutes, is_clock_stable() keeps it.
+CREATE OR REPLACE FUNCTION extend_after_outage(resume_window interval)
+RETURNS interval LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN resume_window + (
+    SELECT CASE WHEN is_outage(last_renewal_time)
+                     OR now() - start_time < least(resume_window, '75 s')
+                THEN interval '7 min' ELSE interval '0' END FROM availability);
+END $$;
+
 -- Does a bounded part of one step, unless another gateway is running that step. Steps can
 -- run concurrently, and in any order. Returns true if work remains.
 CREATE OR REPLACE FUNCTION run_maintenance_step(
@@ -124,7 +136,8 @@ BEGIN
   WHEN 'content' THEN
     row_count := greatest(purge_deleted_tenants(row_limit), expire_prefixes(row_limit));
     IF is_clock_stable() THEN
-      row_count := greatest(row_count, delete_content(resume_window, row_limit),
+      row_count := greatest(row_count,
+                            delete_content(extend_after_outage(resume_window), row_limit),
                             delete_expired_outputs(retention, row_limit));
     END IF;
   WHEN 'payloads' THEN
