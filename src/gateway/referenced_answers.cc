@@ -9,6 +9,7 @@
 
 #include "base/timer.h"
 #include "gateway/api/decoded_choice.h"
+#include "gateway/cached_token_lookup.h"
 #include "gateway/http_responses.h"
 #include "gateway/request_content.h"
 #include "gateway/request_errors.h"
@@ -19,7 +20,7 @@ namespace {
 
 constexpr size_t kMaxReferencedAnswerCount = 64;  // In one body.
 constexpr int kMaxPendingAnswerLookups = 2048;
-// A running request's record has each delivered token after this delay.
+// From a delivery until its write is due.
 constexpr Duration kMaxCheckpointDelay = std::chrono::seconds(1);
 constexpr Duration kRunningAnswerPollInterval = std::chrono::milliseconds(100);
 
@@ -125,13 +126,19 @@ void AnswerLoader::LoadAnswers(const Tenant& tenant, ReferencedAnswers& answers,
 void AnswerLoader::FindCurrentRecord(const RequestQuery& query,
                                      TimePoint arrival_time,
                                      LedgerCallback<RequestRecord> on_record) {
-  const bool is_current = Clock::now() >= arrival_time + kMaxCheckpointDelay;
+  const TimePoint query_time = Clock::now();
+  const TimePoint due_time = arrival_time + kMaxCheckpointDelay;
   context_.ledger.FindRequest(
       query, [=, this, on_record = std::move(on_record)](
                  absl::StatusOr<RequestRecord> record) {
-        if (is_current || !record.ok() ||
-            record->status != RequestStatus::kRunning) {
+        if (!record.ok() || record->status != RequestStatus::kRunning ||
+            query_time - record->renewal_age.value_or(Duration::zero()) >=
+                due_time) {
           return on_record(std::move(record));
+        }
+        if (query_time >= due_time + CachedTokenLookup::kOwnerTimeout) {
+          return on_record(absl::UnavailableError(
+              "the gateway of the referenced answer has not committed it"));
         }
         const auto timer = std::make_shared<Timer>(context_.event_loop,
                                                    kRunningAnswerPollInterval);

@@ -57,7 +57,7 @@ class AnswerLoader {
 
  private:
   // Runs `on_record` once the record has all tokens that were delivered before
-  // `arrival_time`.
+  // `arrival_time`, or with an error if their gateway is too late.
   void FindCurrentRecord(const RequestQuery& query, TimePoint arrival_time,
                          LedgerCallback<RequestRecord> on_record);
   void SubmitDecoding(const Tenant& tenant, RequestRecord record,

@@ -180,6 +180,26 @@ def test_reference_to_a_running_stream_has_all_text_that_was_read_before_it(slow
         "messages": [{"role": "assistant", "content": text}, QUESTION]})["count"]
 
 
+def test_reference_to_a_stopped_stream_gets_503_until_its_text_is_committed(slow_cluster):
+    client = slow_cluster.make_client()
+    connection = client.send_request("POST", PATH, LONG_STREAM_BODY)
+    stream = read_events(connection)
+    request_id = next(stream)["response"]["id"]
+    with open_session(slow_cluster.read_description()["ledger_url"]) as session:
+        session.run_sql(f"BEGIN; SELECT 1 FROM streams WHERE id = '{request_id}' FOR UPDATE")
+        for _ in range(10):
+            next(stream)
+        stream.close()
+        connection.close()
+
+        early_response = client.request("POST", PATH, make_next_turn(request_id))
+
+    assert early_response.parse_json(503)["error"]["retryable"]
+    token_count = wait_for_record(client, request_id, "failed")["usage"]["completion_tokens"]
+    assert_next_turn_has_answer(slow_cluster, client.post_json(PATH, make_next_turn(request_id)),
+                                get_word(client) * token_count)
+
+
 @pytest.mark.parametrize("statement", [
     # As after the replay of a spool, which has a count but no tokens.
     "UPDATE streams SET tokens = substr(tokens, 1, 4)",
@@ -215,6 +235,20 @@ def test_reference_resolves_after_a_spool_has_reported_later_tokens(slow_cluster
     request_id = next(stream)["response"]["id"]
     get_ledger(slow_cluster).run_sql(
         f"SELECT record_token_count(streams, 3000) FROM streams WHERE id = '{request_id}'")
+
+    response = client.request("POST", PATH, make_next_turn(request_id))
+
+    with check_known_issue():
+        assert response.status == 200
+
+
+@mark_known_issue("the resume of a completed request records no tokens")
+def test_reference_resolves_after_the_resume_of_a_stream_that_a_spool_completed(cluster, client):
+    request_id, _ = read_answer(client, SHORT_STREAM_BODY)
+    get_ledger(cluster).run_sql(  # As after the replay of a spool.
+        f"UPDATE streams SET tokens = substr(tokens, 1, 4) WHERE id = '{request_id}'")
+    events = list(read_events(client.send_request("GET", f"/v1/requests/{request_id}/stream")))
+    assert events[-1]["response"]["usage"]["output_tokens"] == 5
 
     response = client.request("POST", PATH, make_next_turn(request_id))
 

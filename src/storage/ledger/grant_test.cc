@@ -481,6 +481,25 @@ TEST_F(GrantTest, KnownIssueReplayedCopyOfACutOffSpoolKeepsTheCap) {
       "ReadMonthlyCalls");
 }
 
+// As when a paused peer executes a call that it was to relay before the crash.
+TEST_F(GrantTest, KnownIssueLateRenewalOfAnExitedGatewayKeepsUsageFinal) {
+  AcceptOne();
+  ASSERT_OK(connection_->ExecuteScript(fmt::format(
+      R"(SELECT renew_lease({0}), record_replayed_lease({0});
+         UPDATE streams SET is_cancel_requested = true;
+         SELECT end_without_owner(streams) FROM streams)",
+      kGrantLeaseId)));
+  constexpr char kQuery[] =
+      "SELECT count(*) FROM requests WHERE is_usage_final(id, status)";
+  ASSERT_EQ(QueryInteger(kQuery), 1);
+
+  ASSERT_OK(connection_->ExecuteScript(
+      fmt::format("SELECT renew_lease({})", kGrantLeaseId)));
+
+  const int64_t final_count = QueryInteger(kQuery);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(final_count, 1), "final_count");
+}
+
 TEST_F(GrantTest, KnownIssueReplayedCopyOfASpoolMakesNoUsageFinal) {
   const Ownership owner = *AcceptOne().ownership;
   ASSERT_OK(connection_->ExecuteScript(fmt::format(

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/clock.h"
 #include "model/billing_rates.h"
 #include "model/config.h"
 #include "storage/ledger/tenant.h"
@@ -117,6 +118,9 @@ struct RequestRecord {
   // Empty after a cancel, and without RequestQuery::include_tokens.
   std::vector<TokenId> tokens;
   std::string payload;  // Only with RequestQuery::include_payload.
+  // With `payload`, unless the owner has settled or exited: the time since it
+  // last had committed all writes that were due.
+  std::optional<Duration> renewal_age;
 };
 
 // Returns the flat form of a listed request, for CSV and tables.

@@ -26,8 +26,6 @@ constexpr int64_t kMaxTime = int64_t{1} << 62;
 // These bound the time for which a statement delays other tenants' reads.
 constexpr int64_t kMaxLookupBytes = 1 << 20;
 constexpr size_t kMaxUsageBatchSize = 64;
-// Of the functions whose rows can have an ownership.
-constexpr char kClaimColumns[] = "*, get_granted_tokens(id, owner_epoch)";
 
 // Maps client input that cannot be an id to valid text that matches nothing.
 std::string SanitizeId(const std::string& id) {
@@ -85,6 +83,28 @@ Claim ReadClaim(RowReader& row) {
   return {std::move(ownership), std::move(record)};
 }
 
+// The columns of a batch function, and the reader of those after
+// `request_result`.
+struct Projection {
+  const char* columns = "*";
+  void (*read_extra_columns)(RowReader& row, Claim& claim) = nullptr;
+};
+
+// Of the functions whose rows can have an ownership.
+constexpr Projection kClaimColumns = {
+    "*, get_granted_tokens(id, owner_epoch)", [](RowReader& row, Claim& claim) {
+      if (claim.ownership) claim.grant = {static_cast<int>(row.ReadInteger())};
+    }};
+
+constexpr Projection kLookupColumns = {
+    R"(*, CASE WHEN status = 'running' AND payload IS NOT NULL THEN (
+         SELECT get_renewal_age(id, lease_id) FROM streams
+         WHERE id = find_requests.id) END)",
+    [](RowReader& row, Claim& claim) {
+      if (!row.IsNextNull())
+        claim.record.renewal_age = FromSeconds(row.ReadDouble());
+    }};
+
 std::string FormatCall(std::string_view function, const Parameters& parameters,
                        std::string_view columns) {
   std::string statement =
@@ -97,10 +117,11 @@ std::string FormatCall(std::string_view function, const Parameters& parameters,
 
 BatchResult CallBatchFunction(Connection& connection, std::string_view function,
                               const Parameters& parameters, size_t item_count,
-                              std::string_view columns = "*") {
-  ASSIGN_OR_RETURN(const Result result,
-                   connection.Execute(FormatCall(function, parameters, columns),
-                                      parameters));
+                              const Projection& projection = {}) {
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute(FormatCall(function, parameters, projection.columns),
+                         parameters));
   std::vector<std::optional<Claim>> claims(item_count);
   for (int index = 0; index < result.GetRowCount(); ++index) {
     RowReader row = result.GetRow(index);
@@ -111,7 +132,8 @@ BatchResult CallBatchFunction(Connection& connection, std::string_view function,
                       item_number, item_count));
     }
     Claim& claim = claims[item_number - 1].emplace(ReadClaim(row));
-    if (claim.ownership) claim.grant = {static_cast<int>(row.ReadInteger())};
+    if (projection.read_extra_columns != nullptr)
+      projection.read_extra_columns(row, claim);
   }
   return claims;
 }
@@ -441,8 +463,9 @@ BatchResult FindRequests(Connection& connection,
       .AddArray(items, &RequestQuery::include_tokens)
       .AddArray(items, &LookupItem::continues_group)
       .Add(kMaxLookupBytes);
-  ASSIGN_OR_RETURN(auto claims, CallBatchFunction(connection, "find_requests",
-                                                  parameters, items.size()));
+  ASSIGN_OR_RETURN(auto claims,
+                   CallBatchFunction(connection, "find_requests", parameters,
+                                     items.size(), kLookupColumns));
   const auto is_refusal = [](const std::optional<Claim>& claim) {
     return claim && claim->record.id.empty();
   };

@@ -35,6 +35,22 @@ BEGIN
   PERFORM record_availability();
 END $$;
 
+-- Returns the seconds since the latest time at which the owner of a running request had
+-- committed all writes that were due, or NULL if it is known to have exited.
+CREATE OR REPLACE FUNCTION get_renewal_age(request_id text, owner_lease_id bigint)
+RETURNS double precision LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  -- No renewal is punctual for a locked request, or before a step back of the clock.
+  RETURN (SELECT CASE WHEN request_id = ANY (locked_request_ids) THEN 3600
+                      ELSE abs(extract(epoch FROM now() - renewed_at))
+                           + extract(epoch FROM write_delay) END
+          FROM leases
+          WHERE id = owner_lease_id AND NOT EXISTS (
+            -- If the renewals continue, only a copy of the spool was replayed.
+            SELECT FROM replayed_leases
+            WHERE lease_id = owner_lease_id AND renewed_at < replayed_at + interval '3 s'));
+END $$;
+
 CREATE OR REPLACE FUNCTION expire_leases(duration interval, row_limit integer)
 RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE

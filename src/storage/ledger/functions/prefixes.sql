@@ -210,15 +210,7 @@ BEGIN
         substr(prompt, 4 * other.stem_end + 1), 4);
       result.recorded_tokens := other.recorded_count;
       IF other.ended_at IS NULL THEN
-        -- No renewal is punctual for a locked request, or before a step back of the clock.
-        SELECT CASE WHEN other.id = ANY (locked_request_ids) THEN 3600
-                    ELSE abs(extract(epoch FROM now() - renewed_at))
-                         + extract(epoch FROM write_delay) END
-          INTO result.renewal_age FROM leases
-          WHERE id = other.lease_id AND NOT EXISTS (
-            -- If the renewals continue, only a copy of the spool was replayed.
-            SELECT FROM replayed_leases
-            WHERE lease_id = other.lease_id AND renewed_at < replayed_at + interval '3 s');
+        result.renewal_age := get_renewal_age(other.id, other.lease_id);
       END IF;
       IF other.choice_count > 1 AND is_whole AND length(prompt) / 4 > result.prompt_tokens
          AND (other.ended_at IS NULL OR position(substr(prompt, 4 * result.prompt_tokens + 1, 4)
