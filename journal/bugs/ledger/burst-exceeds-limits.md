@@ -16,3 +16,7 @@ one by one, and an array as a whole. Batches that other gateways commit at the s
 **Still open: rapid resumes.** A resume has its own slot from its admission until the earlier owner gets its notice. Passing the slot on needs the takeover's result, which follows the admission. Limiting each request to one
 such overlap a second lowers only the average, and refuses honest resumes. Delaying the replay until the earlier slot is free bounds the generating streams, but not the connections, and adds up to 2 s to a resume from a frozen gateway.
 Neither was built. `test_resume_takes_no_second_slot_before_its_takeover` is an expected failure. [A starting gateway](starting-gateway-has-full-bucket.md) is fixed.
+
+**Second attempt, for rapid resumes.** A prototype passed the slot on at the admission: a resume that exceeded `max_streams` superseded its request's owner on the same gateway at once. With `max_streams` = 1, a resume whose
+`starting_after` was past the end got its 400, and had by then ended the healthy stream after 1 of 600 tokens; without the prototype that stream completes. The expected failure, which freezes the ledger, also still failed.
+An owner on another gateway would need a further message. The prototype was dropped: only the takeover shows that a resume is valid, so until then either both have a slot, or a refused resume harms a stream.
