@@ -1,39 +1,20 @@
 """Every role and command works through PgBouncer in session mode, with its default settings."""
 
-import os
-import socket
-import subprocess
-import urllib.parse
+import re
 
 import pytest
 
 from harness.expectations import assert_stream_matches
 from harness.ledger import Ledger
 from harness.load import SHORT_BODY, wait_for_status
-from harness.program import wait_until
+from harness.pooler import run_pooler
 
 
 @pytest.fixture
 def pooled_ledger(create_ledger, temporary_directory):
-    server = urllib.parse.urlsplit(create_ledger("pooled").url)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
-    (temporary_directory / "users").write_text(
-        f'"{server.username}" "{urllib.parse.unquote(server.password)}"\n')
-    (temporary_directory / "pgbouncer.ini").write_text(
-        f"[databases]\n* = host={server.hostname} port={server.port}\n[pgbouncer]\n"
-        f"listen_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\n"
-        "auth_type = scram-sha-256\nauth_file = users\npool_mode = session\n")
-    ledger = Ledger(server.geturl().replace(f":{server.port}/", f":{port}/"),
-                    temporary_directory / "url")
-    with subprocess.Popen(["/usr/sbin/pgbouncer", "pgbouncer.ini"], cwd=temporary_directory,
-                          user="postgres" if os.geteuid() == 0 else None) as process:
-        try:
-            wait_until(lambda: ledger.run_command("tenant", "list", check=False).returncode == 0,
-                       "PgBouncer", timeout=60)
-            yield ledger
-        finally:
-            process.kill()
+    url = create_ledger("pooled").url
+    with run_pooler(url) as address:
+        yield Ledger(re.sub("@[^/]+", f"@{address}", url), temporary_directory / "url")
 
 
 def test_roles_and_commands_work(pooled_ledger, start_cluster, dump_file, tmp_path):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.program import wait_until
 from harness.replicated_ledger import (check_ledger, complete_requests, kill_members,
                                        wait_for_replication)
@@ -48,3 +49,19 @@ def test_a_standby_that_restarts_old_together_with_the_primary_loses_nothing(sta
 
     wait_for_replication(cluster)
     check_ledger(cluster.make_client(), streams + complete_requests(cluster))
+
+
+@mark_known_issue("a restart may hide an old disk, and no witness records what a member held")
+def test_the_primary_restarts_with_an_intact_disk_while_a_standby_is_away(start_cluster):
+    primary, absent, _ = wait_for_replication(start_cluster(ledger_replicas=3))
+    kill_members(absent, primary)
+
+    primary.start()
+
+    def fetch_decided_status():
+        status = primary.fetch_status()
+        return (status["primary"] or "old disk" in status["reason"]) and status
+
+    status = wait_until(fetch_decided_status, "a promoted or refused candidate")
+    with check_known_issue():
+        assert status["primary"], status["reason"]
