@@ -51,7 +51,7 @@ the new command, so those that expect no change passed even if it did not run. T
 - `test_a_crashed_postmaster_and_a_switchover_lose_nothing` failed in 2 of 5 runs, both with the fixes, although no takeover occurred. It expects the crashed primary
   to be promoted again, but that yielded to a standby with newer WAL, which was promoted within 1 s. The probable cause is that the standby had the start of a record, which the
   primary's recovery drops.
-- One other test of `tests/replication` failed once, in a run that was ended before it printed the name. The likely ones passed when repeated.
+- One other test of `tests/replication` failed once, in a run that was ended before it printed the name. The likely ones passed when repeated. [Later loops](replication-test-loops.md) found possible causes.
 
 ## Not checked
 
