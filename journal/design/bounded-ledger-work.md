@@ -53,10 +53,19 @@ Single runs of `tools/ledger_soak.py` at 1,650 requests/s, shortened, with both 
   Idle cores may suffice. Otherwise, the search for orphans should slow down with its cost, and checkpoints need a log instead of updates.
 - Behind the backlog, each batch of accepts summed several tenants' deltas, timed out, and lost the allowances that would have ended that. Now a renewal sums one such tenant.
   The first version of that was worse, on cores that tests shared: a p99 of 18 s and 65,194 errors in 60 s. Accepts read 10,000 deltas of each tenant while they held the lock that
-  the renewals needed. Now they read 1,000, without it. That version has not run under load.
+  the renewals needed. Now they read 1,000, without it.
 - `base` and `peak` have not run on this design.
 - The second run found a plan that read all grants for each tenant, because the table had been vacuumed while empty (`PlanFromEmptyTablesReadsNoGrantOfOtherTenants`).
 - Summing 500,000 deltas of one tenant took 2.6 s, and 0.2 s once they were grouped before their posting time was computed.
+
+At full length, at commit 1094527b, on 12 cores of their own while the other 20 were saturated, with `max_wal_size` at 8 GB. Every bill was exact.
+
+| Case | Accepts | Accept p99 / worst, ms | Errors | Primary's cores | Caught up after | Passed |
+|---|---|---|---|---|---|---|
+| `backlog` | 990,150 | 291 / 1,273 | 0 | 3.7 to 5.9 | 154 s | Yes |
+| `snapshot` | 650,597 | 593 / 3,318 | 0 | 3.9 at the end | 3.5 s | **No** |
+
+The snapshot's p99 stayed under 200 ms for its first two minutes, and then was 490 to 1,220 ms in each half minute. Steps of maintenance timed out repeatedly until it ended.
 
 ## The cost on `peak`
 
