@@ -39,7 +39,7 @@ owner's own file, in `record_replayed_lease()`. So the grant of a stream that wa
 | Memory | At most 262,144 records for each orchestrator, about 50 MB |
 | Recovery | 1,500 streams ended in an outage, and their gateway was destroyed. All 36,750 tokens were billed 0.46 s after PostgreSQL returned |
 
-**What remains.** A gateway and the orchestrator with its replica can be lost together. That is why the replica is on another machine if there is one.
+**What remains.** A gateway and the orchestrator with its replica can be lost together. That is why the replica is on another machine if there is one, and why [a second one](../bugs/ledger/spool-lost-with-replica.md) was added.
 
 ## Revocations
 

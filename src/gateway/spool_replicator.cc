@@ -1,5 +1,6 @@
 #include "gateway/spool_replicator.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -49,6 +50,10 @@ std::shared_ptr<Connection> SpoolReplicator::SelectOrchestrator() const {
   std::vector<Connection*> local_connections;
   std::vector<Connection*> remote_connections;
   for (const auto& [address, connection] : dependencies_.list_orchestrators()) {
+    if (std::ranges::count(replica_connections_,
+                           connection->shared_from_this()) > 0) {
+      continue;
+    }
     (connection->is_local() ? local_connections : remote_connections)
         .push_back(connection);
   }
@@ -60,17 +65,24 @@ std::shared_ptr<Connection> SpoolReplicator::SelectOrchestrator() const {
 
 void SpoolReplicator::SendChanges(bool should_include_writes) {
   SpoolChangeLog& change_log = dependencies_.change_log;
-  if (replica_connection_ && !replica_connection_->is_open())
-    change_log.ResetReplica();
-  if (change_log.IsReplicaEmpty())
-    replica_connection_ =
-        should_include_writes ? SelectOrchestrator() : nullptr;
-  if (!replica_connection_ ||
-      replica_connection_->GetQueuedByteCount() > kMaxReplicationBacklogBytes) {
-    return;
+  for (size_t index = 0; index < kSpoolReplicaCount; ++index) {
+    std::shared_ptr<Connection>& connection = replica_connections_[index];
+    if (connection && !connection->is_open()) change_log.ResetReplica(index);
+    if (change_log.IsReplicaEmpty(index)) {
+      connection = nullptr;
+      if (should_include_writes) connection = SelectOrchestrator();
+    }
+    if (connection &&
+        connection->GetQueuedByteCount() <= kMaxReplicationBacklogBytes) {
+      UpdateReplica(index, should_include_writes);
+    }
   }
-  const std::vector<SpoolChange> changes =
-      change_log.TakeChanges(should_include_writes);
+}
+
+void SpoolReplicator::UpdateReplica(size_t replica_index,
+                                    bool should_include_writes) {
+  const std::vector<SpoolChange> changes = dependencies_.change_log.TakeChanges(
+      replica_index, should_include_writes);
   wire::SpoolUpdate update;
   for (const SpoolChange& change : changes) {
     wire::SpoolSlot& slot = *update.add_slots();
@@ -78,8 +90,8 @@ void SpoolReplicator::SendChanges(bool should_include_writes) {
     if (change.record) slot.set_record(change.record->data(), kSpoolRecordSize);
     if (update.slots_size() == kMaxSlotsPerUpdate ||
         &change == &changes.back()) {
-      replica_connection_->Send(MessageType::kSpoolUpdate, update,
-                                Priority::kBackground);
+      replica_connections_[replica_index]->Send(MessageType::kSpoolUpdate,
+                                                update, Priority::kBackground);
       update.Clear();
     }
   }

@@ -1,6 +1,7 @@
 #ifndef MOESERVE_GATEWAY_SPOOL_REPLICATOR_H_
 #define MOESERVE_GATEWAY_SPOOL_REPLICATOR_H_
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <string_view>
@@ -11,8 +12,8 @@
 
 namespace moeserve {
 
-// While commits stall, copies the spool to one orchestrator, on another machine
-// if there is one. It also adopts the copies that orchestrators have of lost
+// While commits stall, copies the spool to two orchestrators, on other machines
+// if there are any. It also adopts the copies that orchestrators have of lost
 // gateways. See journal/design/delivery-evidence.md.
 class SpoolReplicator {
  public:
@@ -32,13 +33,17 @@ class SpoolReplicator {
                                        const Frame& frame);
 
  private:
+  // Returns one that is not in `replica_connections_`, or null.
   std::shared_ptr<Connection> SelectOrchestrator() const;
   void SendChanges(bool should_include_writes);
+  void UpdateReplica(size_t replica_index, bool should_include_writes);
 
   const Dependencies dependencies_;
   // Differs among gateways, so that their replicas spread over orchestrators.
   const uint64_t selection_seed_;
-  std::shared_ptr<Connection> replica_connection_;  // May be null.
+  // Each is null, or differs from the others.
+  std::array<std::shared_ptr<Connection>, kSpoolReplicaCount>
+      replica_connections_;
   PeriodicTimer timer_;
 };
 

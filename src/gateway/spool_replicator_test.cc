@@ -37,6 +37,7 @@ class SpoolReplicatorTest : public testing::Test {
   RelayTargets ListOrchestrators() const {
     RelayTargets targets{{"1", local_.get()}};
     if (remote_->is_open()) targets["2"] = remote_.get();
+    if (other_remote_->is_open()) targets["3"] = other_remote_.get();
     return targets;
   }
 
@@ -44,6 +45,8 @@ class SpoolReplicatorTest : public testing::Test {
   const std::shared_ptr<FakeConnection> local_ =
       std::make_shared<FakeConnection>(/*is_local=*/true);
   const std::shared_ptr<FakeConnection> remote_ =
+      std::make_shared<FakeConnection>(/*is_local=*/false);
+  const std::shared_ptr<FakeConnection> other_remote_ =
       std::make_shared<FakeConnection>(/*is_local=*/false);
   SpoolChangeLog change_log_;
   bool is_commit_stalled_ = false;
@@ -68,12 +71,14 @@ TEST_F(SpoolReplicatorTest, SendsRecordsOnlyWhileCommitsStall) {
 
   is_commit_stalled_ = true;
   EXPECT_EQ(WaitForUpdate(*remote_), (Slots{{0, true}}));
+  EXPECT_EQ(WaitForUpdate(*other_remote_), (Slots{{0, true}}));
 
   is_commit_stalled_ = false;
   change_log_.RecordErasure(0);
   WriteRecord(0);
   WriteRecord(1);
   EXPECT_EQ(WaitForUpdate(*remote_), (Slots{{0, false}}));
+  EXPECT_EQ(WaitForUpdate(*other_remote_), (Slots{{0, false}}));
   EXPECT_TRUE(local_->TakeFrames().empty());
 }
 
@@ -86,6 +91,32 @@ TEST_F(SpoolReplicatorTest, SendsEveryRecordAgainAfterTheLossOfItsReplica) {
   remote_->Abandon();
 
   EXPECT_EQ(WaitForUpdate(*local_).size(), kRecordCount);
+}
+
+TEST_F(SpoolReplicatorTest, KeepsTheErasuresOfAReplicaWhenTheOtherIsLost) {
+  using Slots = std::map<uint32_t, bool>;
+  is_commit_stalled_ = true;
+  WriteRecord(0);
+  WriteRecord(1);
+  WaitForUpdate(*remote_);
+  WaitForUpdate(*other_remote_);
+
+  change_log_.RecordErasure(0);
+  remote_->Abandon();
+
+  EXPECT_EQ(WaitForUpdate(*other_remote_), (Slots{{0, false}}));
+  EXPECT_EQ(WaitForUpdate(*local_), (Slots{{1, true}}));
+}
+
+TEST_F(SpoolReplicatorTest, SendsOneReplicaToTheOnlyOrchestrator) {
+  remote_->Abandon();
+  other_remote_->Abandon();
+  is_commit_stalled_ = true;
+  WriteRecord(0);
+
+  event_loop_.run_one();  // The timer.
+
+  EXPECT_EQ(local_->TakeFrames().size(), 1);
 }
 
 TEST_F(SpoolReplicatorTest, ReplicatesAdoptedRecordsBeforeItConfirmsThem) {

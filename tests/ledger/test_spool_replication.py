@@ -68,11 +68,14 @@ def test_deliveries_in_an_outage_are_billed_after_the_loss_of_the_spool(start_cl
     wait_until(lambda: count_replicated_records(cluster, orchestrator) == 0, "an empty replica")
 
 
-@mark_known_issue("a spool has one replica, in the memory of an orchestrator")
-def test_deliveries_are_billed_after_the_loss_of_the_spool_and_its_replica(start_cluster):
+@pytest.mark.parametrize("lost_count", [0, 1, pytest.param(2, marks=mark_known_issue(
+    "a spool has two replicas, in the memory of orchestrators"))])
+def test_deliveries_are_billed_once_after_the_loss_of_the_spool_and_its_replicas(
+        start_cluster, lost_count):
     cluster = start_cluster(orchestrators=2, orchestrator_flag=NO_ADMISSION_LIMITS,
                             gateway_flag="--settlement-timeout=1")
-    client = cluster.make_client()
+    client, orchestrators = cluster.make_client(), cluster.get_processes("orchestrator")
+    lost_pids = [process["pid"] for process in orchestrators[:lost_count]]
     with contextlib.ExitStack() as outage:
         with freeze_processes(cluster.get_pids("expert-host")):
             stream = client.open_stream(LONG_BODY | {"max_tokens": 20})
@@ -80,21 +83,26 @@ def test_deliveries_are_billed_after_the_loss_of_the_spool_and_its_replica(start
             # No checkpoint waits in PostgreSQL's socket, because the connection is stalled.
             wait_until(lambda: client.request("GET", "/health").status == 503, "the outage")
         assert len(stream.read_to_end().positions) == 20
-        holder_pid = wait_until(lambda: next(
-            (process["pid"] for process in cluster.get_processes("orchestrator")
-             if count_replicated_records(cluster, process) > 0), None), "the replica")
-        with freeze_processes([holder_pid]):
+        wait_until(lambda: all(count_replicated_records(cluster, process) > 0
+                               for process in orchestrators), "both replicas")
+        time.sleep(MAX_EVIDENCE_AGE_SECONDS)
+        with freeze_processes(lost_pids):
             destroy_gateway(cluster, 0)
-            kill_processes([holder_pid])
+            kill_processes(lost_pids)
     wait_for_health(client)
 
     def fetch_ended_record():
         record = client.get_json(f"/v1/requests/{stream.request_id}")
         return record["status"] != "running" and record
 
-    record = wait_until(fetch_ended_record, "the end of the request")
+    wait_until(lambda: not any(count_replicated_records(cluster, process)
+                               for process in orchestrators[lost_count:]), "each handoff")
+    record = (wait_until(fetch_ended_record, "the end of the request") if lost_count == 2
+              else wait_for_record(client, stream.request_id, "completed"))
+    usage = client.get_json("/v1/usage")
     with check_known_issue():
         assert record["usage"]["completion_tokens"] == 20
+        assert (usage["requests"], usage["completion_tokens"]) == (1, 20)
 
 
 def test_evidence_survives_successive_losses_of_each_holder(start_cluster):

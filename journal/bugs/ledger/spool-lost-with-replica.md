@@ -1,15 +1,16 @@
-# A spool is lost together with its replica (open)
+# A spool was lost together with its only replica
 
-**Known from** [the replicas' design](../../design/delivery-evidence.md). In a ledger outage, deliveries since the last checkpoint are then unbilled.
+**Known from** [the replicas' design](../../design/delivery-evidence.md). In a ledger outage, the loss of a gateway's disk and of one orchestrator left the deliveries since the last checkpoint unbilled: all 20 tokens in the test.
 
-**Cause.** A spool has one replica, in the memory of an orchestrator.
+**Cause.** A spool had one replica, in the memory of an orchestrator.
 
-**Attempt.** `SpoolReplicator` sent each update to two orchestrators. The test below then billed all 20 tokens, and
-`test_evidence_survives_successive_losses_of_each_holder` passed. It was not kept, because it is incomplete and has not run under the fault harness. By the code:
+**Fix.** It has two, on different orchestrators. `SpoolChangeLog` tracks each by itself, so one that is lost or backlogged does not affect the other. Both are handed off, and a replay only raises a count, so nothing is billed twice.
+The messages are unchanged. An orchestrator holds twice as many records, so that a cluster's limit stays.
 
-- `SpoolChangeLog` tracks one replica. When either connection closes, it forgets pending erasures, so the other keeps stale records.
-- Each orchestrator holds twice the records, and so reaches its limit and drops records sooner.
+**Failed attempt.** One change log for both. When either connection closed, it forgot the pending erasures, so the other kept stale records.
 
-A change log for each replica would solve the first. Pausing streams while no replica has room was not built.
+**Cost.** In an outage, twice the traffic: 11 MB/s for 10,000 streams, by calculation. An orchestrator holds up to 100 MB, not 50. Without an outage, no message is sent.
 
-**Test.** `test_deliveries_are_billed_after_the_loss_of_the_spool_and_its_replica`, an expected failure.
+**Still open.** The loss of the disk and of both orchestrators; more copies only move that threshold. A full orchestrator drops records, and streams do not pause for that.
+
+**Tests.** `test_deliveries_are_billed_once_after_the_loss_of_the_spool_and_its_replicas`, whose case with both lost is an expected failure; `KeepsTheErasuresOfAReplicaWhenTheOtherIsLost`.

@@ -18,8 +18,8 @@ namespace moeserve {
 // adopted them. Destroy it only when the event loop has stopped.
 class SpoolReplicas {
  public:
-  // About 50 MB, for the streams of 13 gateways at their connection limit.
-  static constexpr size_t kDefaultCapacity = size_t{1} << 18;
+  // About 100 MB, for the streams of 26 gateways at their connection limit.
+  static constexpr size_t kDefaultCapacity = size_t{1} << 19;
 
   // Records beyond `capacity` are dropped, and remain only in their spools.
   SpoolReplicas(boost::asio::io_context& event_loop,

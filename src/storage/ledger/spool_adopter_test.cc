@@ -13,10 +13,10 @@ class SpoolAdopterTest : public LedgerTest {
   // Returns the records that `gateway` would send to a new replica.
   static std::string CopySpool(Gateway& gateway) {
     SpoolChangeLog& change_log = gateway.ledger->spool_change_log();
-    change_log.ResetReplica();
+    change_log.ResetReplica(0);
     std::string bytes;
     for (const SpoolChange& change :
-         change_log.TakeChanges(/*should_include_writes=*/true)) {
+         change_log.TakeChanges(0, /*should_include_writes=*/true)) {
       bytes.append(change.record->data(), kSpoolRecordSize);
     }
     return bytes;

@@ -1,6 +1,8 @@
 #ifndef MOESERVE_STORAGE_LEDGER_SPOOL_CHANGE_LOG_H_
 #define MOESERVE_STORAGE_LEDGER_SPOOL_CHANGE_LOG_H_
 
+#include <array>
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -9,14 +11,16 @@
 
 namespace moeserve {
 
+inline constexpr size_t kSpoolReplicaCount = 2;
+
 struct SpoolChange {
   uint32_t slot_index = 0;
   std::optional<EncodedSpoolRecord> record;  // Absent for an erasure.
 };
 
-// Tracks the difference between a spool and one replica of it. It has the last
+// Tracks the difference between a spool and each replica of it. It has the last
 // record of each slot in memory, so it works on a failed disk too. Performs no
-// I/O. Not thread-safe.
+// I/O. Not thread-safe. A `replica_index` must be below kSpoolReplicaCount.
 class SpoolChangeLog {
  public:
   void RecordWrite(uint32_t slot_index, const EncodedSpoolRecord& record);
@@ -25,22 +29,30 @@ class SpoolChangeLog {
   // Returns the changes to apply to the replica, in order: the erasures of
   // slots that it has and, if `should_include_writes`, the records that it
   // lacks. Otherwise those stay pending.
-  std::vector<SpoolChange> TakeChanges(bool should_include_writes);
+  std::vector<SpoolChange> TakeChanges(size_t replica_index,
+                                       bool should_include_writes);
 
-  bool IsReplicaEmpty() const { return replicated_slot_count_ == 0; }
+  bool IsReplicaEmpty(size_t replica_index) const {
+    return replicas_[replica_index].slot_count == 0;
+  }
   // Starts a new, empty replica.
-  void ResetReplica();
+  void ResetReplica(size_t replica_index);
 
  private:
   struct SlotState {
-    EncodedSpoolRecord record{};
-    bool is_pending = false;     // The replica lacks `record`.
-    bool is_replicated = false;  // It has `record` or one that this replaced.
+    bool is_pending = false;     // The replica lacks the slot's record.
+    bool is_replicated = false;  // It has that one, or one that it replaced.
   };
 
-  std::vector<SlotState> slots_;  // Up to the highest index that was written.
-  std::vector<SpoolChange> erasures_;
-  size_t replicated_slot_count_ = 0;  // With `erasures_`.
+  struct ReplicaState {
+    std::vector<SlotState> slots;  // As many as `records_`.
+    std::vector<SpoolChange> erasures;
+    size_t slot_count = 0;  // Those that are replicated, with `erasures`.
+  };
+
+  // Up to the highest index that was written.
+  std::vector<EncodedSpoolRecord> records_;
+  std::array<ReplicaState, kSpoolReplicaCount> replicas_;
 };
 
 }  // namespace moeserve

@@ -1,5 +1,6 @@
 #include "storage/ledger/spool_change_log.h"
 
+#include <array>
 #include <map>
 #include <random>
 
@@ -8,12 +9,15 @@
 namespace moeserve {
 namespace {
 
-TEST(SpoolChangeLogTest, ReplicaEqualsTheSpoolAfterAnySequenceOfChanges) {
+TEST(SpoolChangeLogTest, ReplicasEqualTheSpoolAfterAnySequenceOfChanges) {
   std::mt19937 random(1);
   SpoolChangeLog change_log;
   std::map<uint32_t, EncodedSpoolRecord> spool;
-  std::map<uint32_t, EncodedSpoolRecord> replica;
-  for (int step = 0; step < 20000; ++step) {
+  std::array<std::map<uint32_t, EncodedSpoolRecord>, kSpoolReplicaCount>
+      replicas;
+  for (int step = 0; step < 40000; ++step) {
+    const size_t replica_index = random() % replicas.size();
+    auto& replica = replicas[replica_index];
     const uint32_t slot_index = random() % 4;
     const uint32_t action = random() % 10;
     if (action < 3) {
@@ -24,11 +28,11 @@ TEST(SpoolChangeLogTest, ReplicaEqualsTheSpoolAfterAnySequenceOfChanges) {
       change_log.RecordErasure(slot_index);
     } else if (action == 7) {
       replica.clear();
-      change_log.ResetReplica();
+      change_log.ResetReplica(replica_index);
     } else {
       const bool should_include_writes = action == 8;
       for (const SpoolChange& change :
-           change_log.TakeChanges(should_include_writes)) {
+           change_log.TakeChanges(replica_index, should_include_writes)) {
         if (change.record) {
           ASSERT_TRUE(should_include_writes);
           replica[change.slot_index] = *change.record;
@@ -40,7 +44,8 @@ TEST(SpoolChangeLogTest, ReplicaEqualsTheSpoolAfterAnySequenceOfChanges) {
         ASSERT_TRUE(spool.contains(index));
       ASSERT_TRUE(!should_include_writes || replica == spool) << step;
     }
-    ASSERT_EQ(change_log.IsReplicaEmpty(), replica.empty()) << step;
+    for (size_t index = 0; index < replicas.size(); ++index)
+      ASSERT_EQ(change_log.IsReplicaEmpty(index), replicas[index].empty());
   }
 }
 
