@@ -3,9 +3,7 @@
 import datetime
 import logging
 import os
-import re
 import shutil
-import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,7 +14,8 @@ from member_command import call_member
 from member_config import MemberConfig
 from restore_plan import Archive, Branch
 from timeline_conflict import fetch_ledger_position
-from wal_history import SEGMENT_PATTERN, WalPosition
+from unarchived_wal import check_replaced_data
+from wal_history import WalPosition
 from wal_replay import BaseBackups, MissingBackupWalError, RestoreError, prepare_replay, replay_wal
 
 # How long before the target the periods of the restored ledger are expected to be final.
@@ -68,6 +67,7 @@ def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
     if not (position and branch and branch.end_position.contains(position)):
         for key in archive.empty_keys:
             yield f"repo{key} is empty or not mounted, and may have had later WAL"
+    lacks_confirmed_wal = False
     if not position:
         yield "etcd does not show where the WAL of this ledger ended, as on replaced hosts"
     elif branch:
@@ -75,18 +75,13 @@ def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
             position = remove_unlisted_ancestors(position, archive, branch)
         # The ledger may have left the archived branch before its end, as by a restore.
         later_switch_points = position.switch_points[len(branch.end_position.switch_points):]
-        if position.lsn > min([branch.end_lsn, *later_switch_points]):
+        lacks_confirmed_wal = position.lsn > min([branch.end_lsn, *later_switch_points])
+        if lacks_confirmed_wal:
             yield (f"the archive ends with {branch.last_segment}, and etcd shows confirmed WAL "
                    "that was never archived")
     if archive.selected_timeline:
         yield f"--timeline={archive.selected_timeline} ignores the commits of other timelines"
-    for control_file in config.state_directory.glob("data?*/global/pg_control"):
-        system_id = int.from_bytes(control_file.read_bytes()[:8], sys.byteorder)
-        if system_id in archive.list_system_ids():
-            for path in sorted(control_file.parents[1].glob("pg_wal/archive_status/*.ready")):
-                if re.fullmatch(SEGMENT_PATTERN, path.stem) and path.stem > archive.last_segment:
-                    yield f"{path.stem} of {control_file.parents[1]} was never archived"
-                    break
+    yield from check_replaced_data(config, archive, lacks_confirmed_wal)
 
 
 def restore_target(config: MemberConfig, archive: Archive, target_time: datetime.datetime | None,
@@ -94,10 +89,11 @@ def restore_target(config: MemberConfig, archive: Archive, target_time: datetime
     """Returns the base backup, and a description of the replay. The disk holds one copy at a time,
     so both replays are repeated if the target needs earlier periods than were expected."""
     start_time = int(target_time.timestamp()) - FINALITY_MARGIN_SECONDS if target_time else 0
+    wal_problems = list(describe_later_wal(config, archive))
     while True:
         export, problems = (export_latest_ledger(config, archive, start_time, directory)
                             if target_time else (None, []))
-        if problems := [*problems, *describe_later_wal(config, archive)]:
+        if problems := [*problems, *wal_problems]:
             require_key_choice(", and because ".join(problems), unverified_keys)
         backup, branch = prepare_replay(config, archive,
                                         BaseBackups(archive.list_backups(target_time)),

@@ -24,6 +24,7 @@ def test_second_repository_restores_what_followed_the_failure_of_the_first():
         wait_for_segment(healthy_repository, ledger.write_wal_segments(1))
 
         ledger.stop_for_restore()
+        ledger.hosts[0].run("rm", "-r", f"{DATA_DIRECTORY}.before-restore")
         ledger.run_restore(f"--time={target_time}", "--unverified-keys=keep")
         ledger.start_restored_ledger()
 

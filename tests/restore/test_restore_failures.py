@@ -207,3 +207,36 @@ def test_a_revocation_in_unarchived_wal_is_not_lost_silently(are_hosts_replaced)
             ledger.start_restored_ledger()
             with check_known_issue():
                 assert ledger.client.request("GET", "/v1/usage").status == 401
+
+
+def test_a_key_choice_discards_no_wal_that_the_replaced_data_has():
+    with run_backed_up_ledger() as ledger:
+        [repository], host = ledger.repositories, ledger.hosts[0]
+        ledger.archive_wal()
+        repository.chmod(0o000)
+        ledger.switch_over(None if ledger.wait_for_primary() is host else host)
+        primary = ledger.wait_for_primary()
+        ledger.write_wal_segments(1)
+        bills = ledger.complete_requests(2)
+        ledger.call_admin("POST", "acme/keys", {"revoke_others": True}, 201)
+        ledger.worker.stop_unit(get_gateway_unit(0))
+        wait_for_confirmed_position(ledger, primary)
+        lsn = ledger.run_sql(primary, "SELECT pg_current_wal_flush_lsn()")
+        wait_until(lambda: ledger.run_sql(
+            host, f"SELECT NOT pg_is_in_recovery() OR pg_last_wal_replay_lsn() >= '{lsn}'") == "t",
+            "the WAL on the restoring host")
+        for member in sorted(ledger.hosts, key=lambda member: member is primary):
+            ledger.crash_member(member)
+            member.run("mv", DATA_DIRECTORY, f"{DATA_DIRECTORY}.before-restore")
+        repository.chmod(0o777)
+
+        message = run_failing_restore(ledger, "--unverified-keys=keep")
+
+        assert "data.before-restore has WAL that was never archived" in message
+        host.run("sh", "-c", message.split("To keep them, run: ")[1])
+        # After the crash, the last segment is incomplete.
+        last_time = run_failing_restore(ledger, "--unverified-keys=keep").split()[-1]
+        ledger.run_restore(f"--time={last_time}", "--unverified-keys=keep")
+        ledger.start_restored_ledger()
+        assert ledger.fetch_bills() == bills
+        assert ledger.client.request("GET", "/v1/usage").status == 401

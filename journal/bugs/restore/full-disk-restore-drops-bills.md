@@ -17,6 +17,6 @@
 
 **Cost.** One more call of pgBackRest for each repository and each file that the archive lacks. WAL that always crashes PostgreSQL must be removed by hand.
 
-**Not changed.** The flag still waives another ledger at the end of the archive, and unarchived WAL in `data.before-restore`. Both are named in the error, and stay on disk.
+**Not changed.** The flag still waived another ledger at the end of the archive, and unarchived WAL in `data.before-restore`; see [a later entry](key-choice-discards-readable-wal.md).
 
 **Tests.** `test_restore_waivers.py`, `test_a_target_without_a_ledger_is_refused_with_any_flag`.
