@@ -14,7 +14,11 @@ from ledger_migration import begin_as_owner, has_ledger, migrate_ledger
 CHANGE_QUERIES = [
     "SELECT tenant_id, created_time FROM usage_adjustments WHERE start_time >= %(start_time)s",
     "SELECT tenant_id, start_time FROM usage_deltas",
-    "SELECT tenant_id, created_time FROM requests JOIN streams USING (id)"]
+    "SELECT tenant_id, created_time FROM requests JOIN streams USING (id)",
+    # An earlier restore may have recovered these, so that the target lacks them.
+    *(f"SELECT DISTINCT tenant_id, created_time / 900 * 900 FROM {table} "
+      "WHERE created_time < (SELECT retained_since FROM archive_state)"
+      for table in ("requests", "archived_requests"))]
 # The large tables are exported only for those quarters of an hour, and from start_time on.
 TIME_COLUMNS = {"requests": "created_time", "archived_requests": "created_time",
                 "retained_outputs": "created_time", "usage_rollups": "start_time"}

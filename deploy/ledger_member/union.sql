@@ -206,6 +206,12 @@ BEGIN
     -- Its periods are empty, so the backup decides which are final or past retention.
     TRUNCATE previous.usage_detail, previous.restores, previous.archive_state;
     DELETE FROM previous.retention_settings WHERE name IN (SELECT name FROM retention_settings);
+    -- It has not seen the step of a clock that may still be ahead.
+    IF get_unconfirmed_time() > interval '0' THEN
+      TRUNCATE previous.clock_steps, previous.maintenance_clock;
+      INSERT INTO previous.clock_steps TABLE clock_steps;
+      INSERT INTO previous.maintenance_clock TABLE maintenance_clock;
+    END IF;
   END IF;
   fork_time := pg_temp.find_fork_time();
   IF pg_temp.has_lost_adjustments(fork_time) THEN

@@ -19,7 +19,10 @@ BEGIN
         SELECT id, tenant_id, created_time, billed_tokens FROM previous.requests
         UNION ALL SELECT id, tenant_id, created_time, billed_tokens
         FROM previous.archived_requests) AS ledger
-      WHERE created_time BETWEEN (SELECT retained_since FROM archive_state) AND start_time
+      -- A restore can have recovered records from before the ledger's `retained_since`.
+      WHERE created_time <= start_time
+        AND (created_time >= (SELECT retained_since FROM archive_state)
+             OR created_time < (SELECT retained_since FROM previous.archive_state))
         AND NOT EXISTS (
           SELECT FROM (SELECT id, created_time, billed_tokens FROM requests
                        UNION ALL SELECT id, created_time, billed_tokens
@@ -31,16 +34,18 @@ BEGIN
   CREATE TEMPORARY TABLE records (
     id text COLLATE "C", tenant_id bigint, created_time bigint, prompt_tokens integer,
     cached_tokens integer, prompt_calls bigint, calls_per_token integer,
-    billed_tokens integer, status text, token_count integer, has_stream boolean,
+    billed_tokens integer, status text, error_code bytea, token_count integer, has_stream boolean,
     is_always_retained boolean, base_tokens integer, is_ledger boolean);
   FOREACH schema_name IN ARRAY '{previous, public}'::text[] LOOP
     EXECUTE format('
       INSERT INTO records SELECT copy.*, %1$L = ''previous'' FROM (
-        SELECT %2$s, status, greatest(length(tokens || recent_tokens) / 4, reported_tokens),
+        SELECT %2$s, status, error_code,
+               greatest(length(tokens || recent_tokens) / 4, reported_tokens),
                streams.id IS NOT NULL, false, NULL::integer
         FROM %1$I.requests LEFT JOIN %1$I.streams USING (id)
-        UNION ALL SELECT %2$s, status, NULL, false, false, NULL FROM %1$I.archived_requests
-        UNION ALL SELECT %2$s, NULL, NULL, false, is_always_retained, base_tokens
+        UNION ALL SELECT %2$s, status, error_code, NULL, false, false, NULL
+        FROM %1$I.archived_requests
+        UNION ALL SELECT %2$s, NULL, NULL, NULL, false, is_always_retained, base_tokens
         FROM %1$I.retained_bills) AS copy
         LEFT JOIN changed_quarters AS changed
           ON (changed.tenant_id, quarter) = (copy.tenant_id, created_time / 900)
@@ -62,6 +67,25 @@ BEGIN
       AND NOT EXISTS (SELECT FROM streams WHERE streams.id = requests.id);
 END $$;
 
+-- Lists the requests that an owner has settled as failed only in the backup, and that the
+-- ledger has not continued since. A later renewal shows an owner that may still deliver.
+CREATE FUNCTION pg_temp.find_backup_settlements() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  CREATE TEMPORARY TABLE backup_settlements AS
+    SELECT id FROM records AS backup JOIN records AS ledger USING (id)
+    WHERE NOT backup.is_ledger AND backup.status = 'failed' AND backup.error_code <> 'gateway_lost'
+      AND ledger.is_ledger AND (ledger.status = 'running' OR ledger.error_code = 'gateway_lost')
+      AND backup.billed_tokens >= greatest(ledger.token_count, ledger.billed_tokens, 0)
+    EXCEPT SELECT owners.id FROM (
+        SELECT id, epoch, lease_id, is_cancel_requested FROM previous.streams
+        UNION ALL SELECT request_id, epoch, lease_id, false FROM previous.superseded_owners
+      ) AS owners LEFT JOIN streams AS backup USING (id)
+        LEFT JOIN previous.leases ON leases.id = owners.lease_id
+      WHERE owners.is_cancel_requested OR owners.epoch > backup.epoch
+         OR renewed_at > (SELECT last_renewal_time FROM availability);
+  ANALYZE backup_settlements;
+END $$;
+
 -- A request keeps the ledger's record, owner and content, unless only the backup has its
 -- outcome. It is billed for the tokens of both, or if it still runs, when it ends.
 CREATE FUNCTION pg_temp.unite_requests() RETURNS void LANGUAGE plpgsql AS $$
@@ -69,6 +93,7 @@ DECLARE
   ledger_start bigint := coalesce((SELECT retained_since FROM previous.archive_state), 0);
   backup_start bigint := (SELECT retained_since FROM archive_state);
 BEGIN
+  PERFORM pg_temp.find_backup_settlements();
   -- The other copy may have billed an expired request in full, and then deleted it.
   CREATE TEMPORARY TABLE united_records AS
     SELECT id, tenant_id, created_time, prompt_tokens, cached_tokens, prompt_calls,
@@ -91,7 +116,9 @@ BEGIN
                  bool_or(is_always_retained) OVER copies AS is_only_on_branch,
                  count(status) OVER copies = 1 AND created_time
                    < CASE WHEN is_ledger THEN backup_start ELSE ledger_start END AS is_expired
-          FROM records LEFT JOIN restore_histories USING (is_ledger),
+          FROM records LEFT JOIN restore_histories USING (is_ledger)
+            LEFT JOIN (SELECT id, true FROM backup_settlements) AS settled (id, is_settled)
+              USING (id),
             -- In this copy, it may have delivered tokens after a restore or an accepted loss.
             LATERAL (VALUES (coalesce(CASE
               WHEN status IS NULL THEN billed_tokens IS NOT NULL
@@ -99,7 +126,7 @@ BEGIN
               AS branches (is_on_branch)
           WINDOW copies AS (PARTITION BY id)
           ORDER BY id, status IS NULL, status = 'completed' DESC, status = 'cancelled' DESC,
-                   is_ledger DESC) AS selected;
+                   is_ledger = (is_settled IS NULL) DESC) AS selected;
   ANALYZE united_records;
 
   PERFORM create_partition(min(created_time)) FROM previous.archived_requests
@@ -139,7 +166,9 @@ BEGIN
       is_always_retained = backup.is_always_retained OR excluded.is_always_retained;
   PERFORM pg_temp.mark_unbilled_requests();
 
-  PERFORM pg_temp.end_resume_windows(ARRAY(SELECT id FROM united_records WHERE is_expired));
+  PERFORM pg_temp.end_resume_windows(ARRAY(
+    SELECT id FROM united_records WHERE is_expired
+    UNION (TABLE backup_settlements EXCEPT SELECT id FROM previous.streams)));
   UPDATE requests SET billed_tokens = united.billed_tokens,
       reported_tokens = greatest(reported_tokens, token_count)
     FROM united_records AS united WHERE united.id = requests.id

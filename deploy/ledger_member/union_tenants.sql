@@ -184,6 +184,11 @@ BEGIN
   DELETE FROM payloads WHERE id IN (SELECT unnest(ids));
   UPDATE tenant_deletions SET purge_state = CASE
     WHEN (tenant_id, deleted_at) IN (SELECT tenant_id, deleted_at FROM purged_deletions)
+      AND tenant_id NOT IN (  -- Maintenance purges a running request once it has ended.
+        SELECT tenant_id FROM (
+          SELECT id, tenant_id FROM streams JOIN requests USING (id)
+          WHERE ended_at IS NULL AND tenant_id IN (SELECT tenant_id FROM purged_deletions)
+          OFFSET 0) AS candidates WHERE is_content_deleted(read_request(id)))
     THEN 'done' ELSE 'pending' END;
   UPDATE tenant_maintenance SET purge_cursor = NULL;
 END $$;

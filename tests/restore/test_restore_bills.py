@@ -176,6 +176,36 @@ def test_a_restore_names_the_period_of_a_request_that_both_branches_may_have_bil
         assert fetch_usage(ledger) == sum_bills(5, 9)
 
 
+def test_a_later_backup_deletes_no_record_that_a_restore_has_recovered(ledger, restore, tmp_path):
+    bill_request(ledger, "request", CREATED_TIME - 2000, 9)
+    run_query(ledger, "SELECT delete_content('0', 2000)")
+    ledger.run_command("backup", tmp_path / "older")
+    expire_records(ledger)
+    ledger.run_command("backup", tmp_path / "newer")
+
+    for name in ("older", "newer"):
+        ledger = restore(ledger, tmp_path / name)
+
+        check_bills(ledger, {"request": 9})
+
+
+@mark_known_issue("a record that returns past retention has only the tokens of its backup")
+def test_a_report_past_retention_bills_no_token_twice(ledger, dump_file):
+    run_query(ledger, format_accept("request", CREATED_TIME)
+              + format_progress("request", 2, "NULL"))
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, format_progress("request", 9))
+    expire_records(ledger)
+    ledger.run_command("restore", dump_file)
+    assert fetch_usage(ledger) == sum_bills(9)
+
+    run_query(ledger, "SELECT replay_deliveries('{request}', '{1}', '{1}', '{9}', '{failed}', "
+                      "'{a}')")
+
+    with check_known_issue():
+        assert fetch_usage(ledger) == sum_bills(9)
+
+
 def test_an_undone_accept_stays_undone(ledger, restore, dump_file):
     run_query(ledger, format_accept("running", CREATED_TIME) + format_accept("ended", CREATED_TIME)
               + "SELECT end_without_owner(streams) FROM streams WHERE id = 'ended'")
@@ -345,6 +375,18 @@ def test_a_point_in_time_restore_ignores_another_ledger_only_by_choice(
     restore_to_target(other, ledger, "keep")
 
     check_bills(ledger, {"own": 9})
+
+
+@mark_known_issue("the usage of two ledgers is not united")
+def test_a_point_in_time_restore_keeps_the_bills_of_another_ledger(ledger, create_ledger):
+    other = create_ledger("other")
+    other.run_command("tenant", "create", "acme")
+    bill_request(other, "other", CREATED_TIME, 5)
+
+    restore_to_target(other, ledger, "keep")
+
+    with check_known_issue():
+        check_bills(ledger, {"other": 5})
 
 
 @pytest.mark.parametrize("damage", [

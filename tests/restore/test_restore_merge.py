@@ -8,7 +8,6 @@ import pytest
 
 from harness.client import Client
 from harness.cluster import Cluster
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger import get_ledger
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
                           wait_for_record, wait_for_status)
@@ -338,7 +337,6 @@ def test_a_request_that_runs_in_the_dump_of_a_lost_ledger_ends_while_its_gateway
         record["usage"]["expert_calls"]
 
 
-@mark_known_issue("the union prefers the backup's record only if it is completed or cancelled")
 def test_a_newer_dump_settles_a_request_that_runs_in_an_older_one(
         start_cluster, create_ledger, tmp_path):
     cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS,
@@ -354,6 +352,5 @@ def test_a_newer_dump_settles_a_request_that_runs_in_an_older_one(
     for name in ("older", "newer"):
         ledger.run_command("restore", tmp_path / name, "--unverified-keys=keep")
 
-    statuses = ledger.run_sql("SELECT status FROM requests")
-    with check_known_issue():
-        assert statuses == ["failed"]
+    assert ledger.run_sql("SELECT status, encode(error_code, 'escape') FROM requests") == [
+        "failed|client_disconnected"]

@@ -279,6 +279,41 @@ def test_the_restore_itself_purges_what_one_copy_has_purged(
     assert run_query(ledger, "SELECT purge_state FROM tenant_deletions") == [("done",)]
 
 
+def test_a_purge_continues_for_a_request_that_runs_after_the_restore(ledger, restore, dump_file):
+    run_query(ledger, format_accept("request", int(time.time())))
+    ledger.run_command("backup", dump_file)
+    ledger.run_command("tenant", "delete", "acme")
+    run_query(ledger, "UPDATE tenant_deletions SET deleted_at = deleted_at - interval '1 min';"
+                      "TRUNCATE requests, streams, payloads; SELECT purge_deleted_tenants(2000)")
+
+    ledger = restore(ledger, dump_file)
+    run_query(ledger, "SELECT end_without_owner(streams) FROM streams;"
+                      "SELECT purge_deleted_tenants(2000)")
+
+    assert run_query(ledger, "SELECT id FROM requests") == [("request",)]
+    assert run_query(ledger, "SELECT id FROM payloads") == []
+
+
+@pytest.mark.parametrize("step_days, is_corrected", [(400, False), (400, True), (0, True)])
+def test_a_new_ledger_keeps_an_unconfirmed_step_of_the_clock(
+        ledger, create_ledger, dump_file, step_days, is_corrected):
+    bill_request(ledger, "request", int(time.time()), 3)
+    run_query(ledger, f"""
+        UPDATE maintenance_clock SET observed_at = now() - interval '{24 * step_days} h';
+        SELECT observe_clock(0)""")
+    if is_corrected:  # The dump's clock is ahead of the new ledger's.
+        run_query(ledger, "UPDATE maintenance_clock SET observed_at = now() + interval '9600 h'")
+    ledger.run_command("backup", dump_file)
+    new = create_ledger("new")
+
+    new.run_command("restore", dump_file, "--unverified-keys=keep")
+
+    assert run_query(new, """
+        SELECT observe_clock(0);
+        SELECT round(extract(epoch FROM get_unconfirmed_time()) / 86400), is_clock_stable()""") == [
+            (0 if is_corrected else step_days, step_days == 0)]
+
+
 def test_the_age_of_a_backup_is_no_step_of_the_clock(ledger, restore, dump_file):
     run_query(ledger, "UPDATE maintenance_clock SET observed_at = now() - interval '1 day'")
     ledger.run_command("backup", dump_file)

@@ -1,0 +1,13 @@
+# A later backup deleted the records that a restore had recovered
+
+**Found by** the third operator tester, a model, by reading.
+
+**How it showed.** A mistaken, short retention deleted records, and an older dump brought them back. The restore of a dump from between those two then deleted them again, and exited with 0. The usage stayed.
+
+**Cause.** The union skipped the ledger's records from before the backup's `retained_since`, and a point-in-time restore did not export them.
+
+**Fix.** Both also take the records from before the ledger's own `retained_since`.
+
+**Cost.** A point-in-time restore also exports the expired requests of the oldest partition: up to a day of them without a dispute period.
+
+**Test.** `test_a_later_backup_deletes_no_record_that_a_restore_has_recovered`.
