@@ -9,7 +9,9 @@ The messages are unchanged. An orchestrator holds twice as many records, so that
 
 **Failed attempt.** One change log for both. When either connection closed, it forgot the pending erasures, so the other kept stale records.
 
-**Cost.** In an outage, twice the traffic: 11 MB/s for 10,000 streams, by calculation. An orchestrator holds up to 100 MB, not 50. Without an outage, no message is sent.
+**Cost.** In an outage, twice the traffic: 11 MB/s for 10,000 streams, by calculation. An orchestrator holds up to 100 MB, not 50. Two gateways can adopt one spool, which then has four replicas. Without an outage, no message is sent.
+
+**Checked.** 60 streams ended in an outage, and their gateway was destroyed, with or without one holder. All 1,200 tokens were billed once, also with orchestrators or adopting gateways of 0.8.0.
 
 **Still open.** The loss of the disk and of both orchestrators; more copies only move that threshold. A full orchestrator drops records, and streams do not pause for that.
 
