@@ -117,7 +117,9 @@ BEGIN
                       WHERE result.id = input.id AND length(tokens) >= byte_count)
     UNION ALL
     SELECT 'the bill of ' || id FROM input_bills AS input
-    WHERE created_time >= (SELECT retained_since FROM archive_state)
+    -- Only a record that the backup has expired, and the ledger has not, may be missing.
+    WHERE (created_time >= (SELECT retained_since FROM archive_state)
+           OR created_time < (SELECT retained_since FROM previous.archive_state))
       AND NOT EXISTS (SELECT FROM undone_accepts AS undone
                       WHERE undone.id = input.id AND coalesce(billed_tokens, 0) = 0)
       AND NOT EXISTS (

@@ -1,12 +1,12 @@
 # A later backup deleted the records that a restore had recovered
 
-**Found by** the third operator tester, a model, by reading.
+**Found by** the third operator tester, a model, by reading. The fourth one showed it on a cluster.
 
-**How it showed.** A mistaken, short retention deleted records, and an older dump brought them back. The restore of a dump from between those two then deleted them again, and exited with 0. The usage stayed.
+**How it showed.** A mistaken, short retention deleted records, and an older dump brought them back. The restore of a dump from between those two then deleted them again, and exited with 0. The usage stayed, and a keyed repeat was billed as a new request.
 
 **Cause.** The union skipped the ledger's records from before the backup's `retained_since`, and a point-in-time restore did not export them.
 
-**Fix.** Both also take the records from before the ledger's own `retained_since`.
+**Fix.** Both also take the records from before the ledger's own `retained_since`, and the check before the commit requires them.
 
 **Cost.** A point-in-time restore also exports the expired requests of the oldest partition: up to a day of them without a dispute period.
 
