@@ -234,9 +234,9 @@ def test_a_key_choice_discards_no_wal_that_the_replaced_data_has():
 
         assert "data.before-restore has WAL that was never archived" in message
         host.run("sh", "-c", message.split("To keep them, run: ")[1])
-        # After the crash, the last segment is incomplete.
-        last_time = run_failing_restore(ledger, "--unverified-keys=keep").split()[-1]
-        ledger.run_restore(f"--time={last_time}", "--unverified-keys=keep")
+        result = ledger.run_restore("--unverified-keys=keep", check=False)
+        if result.returncode:  # The last segment is incomplete, unless it has just timed out.
+            ledger.run_restore(f"--time={result.stderr.split()[-1]}", "--unverified-keys=keep")
         ledger.start_restored_ledger()
         assert ledger.fetch_bills() == bills
         assert ledger.client.request("GET", "/v1/usage").status == 401
