@@ -238,11 +238,38 @@ def test_schema_of_the_previous_release_is_accepted(tmp_path, start_cluster):
         assert statuses == [200] * len(schemas)
 
 
-@mark_known_issue("JSON has no leading zero, so the 0 of 08 is the whole integer")
-def test_leading_zero_does_not_end_an_integer(tmp_path, start_cluster):
+@pytest.fixture
+def biased_cluster(tmp_path, start_cluster):
+    """A cluster whose tokens a request's `logit_bias` decides."""
     checkpoint = write_checkpoint(tmp_path / "a", make_config(
         "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))
-    client = start_cluster(model_dir=import_checkpoint(checkpoint)).make_client()
+    return start_cluster(model_dir=import_checkpoint(checkpoint, write_format(tmp_path)))
+
+
+@mark_known_issue("min_tokens excludes a stop token before it is known to start a marker")
+def test_min_tokens_does_not_suppress_a_text_marker(biased_cluster):
+    choice = get_streamed_choice(biased_cluster, force_text("<c>[") | {
+        "stop_token_ids": [ord("<")], "min_tokens": 50, "max_tokens": 50})
+
+    with check_known_issue():
+        assert "tool_calls" in choice["message"]
+
+
+@mark_known_issue("the logits at the point of 2.345 do not show whether it separates thousands")
+def test_point_between_thousands_does_not_end_an_integer(biased_cluster):
+    body = force_text("2") | make_format_fields({"type": "integer"}) | {
+        "prompt": [1], "max_tokens": 2,
+        "logit_bias": {ord("2"): 100, ord("."): 99.9, ord("3"): 96.2, MESSAGE_END: 50}}
+
+    text = biased_cluster.make_client().complete(body).parse_json()["choices"][0]["text"]
+
+    with check_known_issue():
+        assert text == "23"
+
+
+@mark_known_issue("JSON has no leading zero, so the 0 of 08 is the whole integer")
+def test_leading_zero_does_not_end_an_integer(biased_cluster):
+    client = biased_cluster.make_client()
     body = {"prompt": [1], "max_tokens": 2} | make_format_fields({"type": "integer"})
 
     text = client.complete(body | force_text("08")).parse_json()["choices"][0]["text"]

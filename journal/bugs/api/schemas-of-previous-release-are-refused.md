@@ -4,7 +4,7 @@
 
 | Schema | Cause | State |
 |---|---|---|
-| `enum: ["09:00", "10:30"]` with `format: time` | The values were filtered by the format, and none was left | Fixed: such a format is an annotation |
+| `enum: ["09:00", "10:30"]` with `format: time` | The values were filtered by the format, and none was left, or, as a later tester showed, only a `null` | Fixed: such a format is an annotation |
 | `uri` with a `minLength` of 20 or more; `ipv6`, `date-time` or `duration` with a counted pattern | The formats now have their whole RFC, and the product of the automata exceeds 4,096 states | Open |
 | An unsupported keyword in `additionalProperties` beside `properties` | That schema is now compiled | Open |
 | Over 256 alternatives through numbers of `enum`s | Each is a branch, for its spellings | Open |

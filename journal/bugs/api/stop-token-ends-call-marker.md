@@ -11,4 +11,7 @@ since listing it can only mean that. A request with a grammar of version 0 keeps
 
 **Cost.** Where the marker turns out to be text, the output ends up to a marker's length later. Those tokens have no text, and are billed, as after a stop string.
 
+**Still open.** `min_tokens` excludes the stop tokens from the first tokens of free text, so together with a stop token of the marker it prevents the call. The sampler would have to allow a token that may
+then turn out to be a stop before `min_tokens`. `test_min_tokens_does_not_suppress_a_text_marker` is expected to fail.
+
 **Tests.** `OutputDecoderTest.StopTokenAppliesToAMarkerOnlyOnceItIsText` and `test_stop_token_does_not_end_a_text_marker`.

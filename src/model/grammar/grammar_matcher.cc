@@ -28,6 +28,9 @@ constexpr float kMaxDigitLogitDeficit = 3.5;
 // After a masked comma in an object, it needs 7 times that of the best end.
 constexpr float kMinDigitLogitMargin = 2;
 constexpr std::string_view kNumberBytes = "0123456789.eE";
+// As in 555-1234 and 4.5 x 10^3.
+constexpr std::string_view kNumberInfixes[] = {
+    "-", "_", "x", " x", "*", " *", "×", " ×", "·", " ·", "\\", " \\"};
 constexpr std::string_view kDigits = "0123456789";
 constexpr std::string_view kWhitespace = " \t\r\n";
 constexpr std::string_view kRequiredEscapes[] = {R"(\")", R"(\\)", R"(\n)",
@@ -89,6 +92,22 @@ float FindMaxEndLogit(const TokenIndex& index, const TokenMask& mask,
     }
   }
   return max_logit;
+}
+
+// Returns true if `state` is not accepting, and only characters that JSON
+// escapes lead closer to one that is.
+bool AdvancesOnlyByEscape(const wire::CharacterAutomaton& automaton,
+                          int state) {
+  const int distance = automaton.distances(state);
+  for (int index = automaton.offsets(state);
+       index < automaton.offsets(state + 1); ++index) {
+    if (automaton.distances(automaton.targets(index)) >= distance) continue;
+    const int first = std::max<int>(' ', automaton.first_characters(index));
+    const int last = automaton.last_characters(index);
+    if (first < last || (first == last && first != '"' && first != '\\'))
+      return false;
+  }
+  return distance > 0;
 }
 
 // Adds each token with which a key of `range` continues.
@@ -226,20 +245,26 @@ std::span<const uint64_t> GrammarMatcher::ComputeSecondMask(
 void GrammarMatcher::RemoveFillerTokens(const FirstDraw& draw,
                                         TokenMask& mask) {
   if (RestrictNumberTokens(draw, mask)) return;
+  bool is_in_enum = false;
   bool is_in_string = false;
+  bool needs_escape = false;
   for (const Branch& branch : current_.branches) {
-    is_in_string |= std::holds_alternative<NameState>(branch.state);
+    is_in_enum |= std::holds_alternative<NameState>(branch.state);
     if (const auto [node, string] = FindString(branch); string != nullptr) {
       if (!node->has_automaton()) return;
       is_in_string = true;
+      needs_escape |=
+          AdvancesOnlyByEscape(*FindAutomaton(grammar_->message(), *node),
+                               string->automaton_state());
     }
   }
+  is_in_string |= is_in_enum;
   SelectNextRequiredKeys(mask);
   // A vocabulary may join a space to each start of a value except a digit.
   const bool keeps_space = GetDrawnBytes(draw).starts_with(' ') &&
                            HasTokenStartingWith(index_, mask, kDigits);
-  const bool needs_escape =
-      is_in_string &&
+  needs_escape |=
+      is_in_enum &&
       std::ranges::any_of(kRequiredEscapes, [this](std::string_view escape) {
         return AcceptsBytes(escape);
       });
@@ -255,9 +280,8 @@ void GrammarMatcher::RemoveFillerTokens(const FirstDraw& draw,
       mask);
 }
 
-// If the masked token shows that the number is complete, only its end remains.
-// After any other, such as a separator or the x of 4.5 x 10^3, the model
-// chooses freely. Whitespace ends a number, so it postpones nothing.
+// A masked token ends a number, unless it is a separator or starts a power of
+// ten. Whitespace ends a number too, so it postpones nothing.
 bool GrammarMatcher::RestrictNumberTokens(const FirstDraw& draw,
                                           TokenMask& mask) const {
   bool is_in_number = false;
@@ -280,12 +304,8 @@ bool GrammarMatcher::RestrictNumberTokens(const FirstDraw& draw,
   if (!is_in_number || !HasTokenStartingWith(index_, mask, kNumberBytes))
     return false;
   const std::string_view masked_bytes = GetDrawnBytes(draw);
-  const size_t start = masked_bytes.find_first_not_of(kWhitespace);
-  if (is_in_significand && start != std::string_view::npos &&
-      std::string_view(",]}\".0123456789eE").find(masked_bytes[start]) ==
-          std::string_view::npos) {
+  if (is_in_significand && std::ranges::count(kNumberInfixes, masked_bytes) > 0)
     return true;
-  }
   float min_digit_logit = std::numeric_limits<float>::infinity();
   if (is_in_integer_part && masked_bytes.starts_with('.')) {
     // A point ends the integer part, as in 21.5, unless the model also

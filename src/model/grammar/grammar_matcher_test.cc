@@ -244,7 +244,7 @@ std::string ListSecondDrawBytes(const char* schema, std::string_view output,
   return ListAllowedBytes(ComputeMaskAfterDraw(matcher, output, token));
 }
 
-TEST(GrammarMatcherTest, NumberMayContinueUnlessTheMaskedTokenEndsIt) {
+TEST(GrammarMatcherTest, NumberContinuesOnlyAfterASeparatorOrAFactor) {
   constexpr char kSchema[] = R"({"properties": {"a": {"type": "number"}}})";
 
   const auto list_after_comma = [&](float space_logit) {
@@ -259,13 +259,20 @@ TEST(GrammarMatcherTest, NumberMayContinueUnlessTheMaskedTokenEndsIt) {
   EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({"a":1.5)", ','), "\t\n\r }");
   EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({"a":1e5)", ','), "\t\n\r }");
   EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({"a":1e5)", 'm'), "\t\n\r }");
-  for (const char token : {'x', '*', '-'}) {
-    EXPECT_EQ(ListSecondDrawBytes(kSchema, R"({"a":4.5)", token),
-              "\t\n\r 0123456789Ee}");
-  }
+  const auto list_after = [&](char token) {
+    return ListSecondDrawBytes(kSchema, R"({"a":4.5)", token);
+  };
+  for (const char token : {'-', 'x', '*'})
+    EXPECT_EQ(list_after(token), "\t\n\r 0123456789Ee}");
+  EXPECT_EQ(list_after('k'), "\t\n\r }");
 }
 
 TEST(GrammarMatcherTest, SecondDrawKeepsWhatAStringNeeds) {
+  EXPECT_EQ(ListSecondDrawBytes(R"({"pattern": "^[12 \\t]+$"})", R"("2)", 'x'),
+            " \"12");
+  EXPECT_EQ(
+      ListSecondDrawBytes(R"({"pattern": "^[12]+[ \\t]a$"})", R"("2)", 'x'),
+      " 12");
   EXPECT_EQ(ListSecondDrawBytes(R"({"pattern": "^[12]+\"$"})", R"("2)", 'x'),
             "12\\");
   EXPECT_EQ(ListSecondDrawBytes(R"({"pattern": "^[12]+\\t$"})", R"("2)", 'x'),

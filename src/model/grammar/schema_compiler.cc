@@ -181,8 +181,14 @@ class SchemaCompiler {
       return AddKeywordName(GetPatternKeyword(keywords),
                             builder_.MatchesRule(rule, text));
     });
-    if (values.ok() || keywords.Find("format") == nullptr) return values;
-    // A format that no value has, as `time` for "09:00", is an annotation.
+    if (keywords.Find("format") == nullptr ||
+        (values.ok() &&
+         std::ranges::any_of(*values, [](const json::value* value) {
+           return value->is_string();
+         }))) {
+      return values;
+    }
+    // A format that no string has, as `time` for "09:00", is an annotation.
     SchemaKeywords other_keywords = keywords;
     other_keywords.Take("format");
     return ListEnumValues(other_keywords);

@@ -362,6 +362,8 @@ TEST(SchemaCompilerTest, FiltersEnumsByTheOtherKeywords) {
   ExpectLanguage(
       R"({"enum": ["09:00", "9"], "format": "time", "minLength": 2})",
       {R"("09:00")"}, {R"("9")", R"("09:00:00Z")"});
+  ExpectLanguage(R"({"enum": ["09:00", null], "format": "time"})",
+                 {R"("09:00")", "null"}, {R"("9")"});
   ExpectLanguage(R"({"const": {"a": [1, "é"], "b": null}})",
                  {R"({ "b": null, "a": [1.0, "\u00e9"] })"},
                  {R"({"a":[1],"b":null})", R"({"a":[1,"é"]})"});
