@@ -41,3 +41,21 @@ It ran only the two tests that it tried to restore.
 | `test_deployment_upgrade.py`, `test_playbook_upgrade.py` | The cipher's error is in `test_backup_table.py`. The playbook runs with the default timeout and with backups |
 | `RefusesLogitBiasThatIsNotFinite` | `0e999` now parses as 0, and `1e999` replaces it |
 | The remaining files | Renamed fields, imports and added cases |
+
+## A second check
+
+Another model read the removed lines from 321b17d6 to 80c10490, and the changes of `cells_test.cc` and `cap_checks.py` and the two deleted files since 0.8.0. [Four further checks](restored-checks.md#checks-that-the-work-on-090-had-loosened) were restored.
+
+| Change | Verdict |
+|---|---|
+| `abandoned_stream_test.cc` | **Looser**: nothing showed the lost cache hit. Its first case is back as a strict expected failure |
+| `cells_test.cc` | **Looser**: seed 1 of the loss near capacity had to meet only 2.3 s. It has the whole target again. The rest is stricter |
+| `test_previous_gateway_bills.py` repeats a conversation | The bill of the first served turn decides, so no wrong bill is repeated. A sporadic 503 passes. Any failed first turn was repeated too, and now only a 200 or a 503 is |
+| `prefix_credits_test.cc` | Its mechanism is gone. `prompt_prefixes_test.cc` checks the match up to a difference, other tenants and the expiry. A paid prefix is no longer limited to one use |
+| `cap_checks.py` | Stricter: no 401, and a smaller excess. It excuses an incomplete request after a 429 in any run with a lost disk, but 0.8.0 had no such rule |
+| `test_a_standby_with_a_full_disk_does_not_block_a_failover` | Stricter, with the same timeout: a commit implies an election |
+| `test_next_turn.py` | Restored: two cases require a hit for every turn, on alternating gateways |
+| `body_budget_test.cc`, `test_large_body_is_formatted_off_the_event_loop` | Their mechanisms are gone. `large_responses_test.cc` bounds each turn by counting |
+| The second draw in `grammar_matcher_test.cc` | Other exact masks, for a changed rule |
+| `AgeRequests()` in `prompt_prefixes_test.cc`; the age of 10 minutes in `retention_store_test.cc` | Setup only: the assertions are the same |
+| The remaining files | Changed signatures, added cases, and expected failures that became requirements |

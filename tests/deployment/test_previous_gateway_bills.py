@@ -44,6 +44,7 @@ def test_next_turn_waits_for_the_late_bill_of_a_previous_gateway(start_cluster, 
             first_turn = executor.submit(previous_client.complete, BODY | {"prompt": prompt})
             wait_until(lambda: first_turn.done() or list_request_ids() - request_ids, "the accept")
             if first_turn.done():  # Refused, or billed before the pause.
+                assert first_turn.result().status in (200, 503)
                 return None
             with cluster.freeze_postgres():
                 reply = first_turn.result().parse_json()["choices"][0]["token_ids"]
