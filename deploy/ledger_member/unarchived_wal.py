@@ -24,6 +24,10 @@ def is_segment_ready(path: Path) -> bool:
     return (path.parent / f"archive_status/{path.name}.ready").exists()
 
 
+def is_segment_complete(path: Path) -> bool:
+    return any(path.parent.glob(f"archive_status/{path.name}.*"))
+
+
 def has_wal_records(path: Path) -> bool:
     """The first page of a preallocated or recycled segment has another address."""
     return read_uint64(path, 8) == get_segment_number(path.name) * WAL_SEGMENT_BYTES
@@ -62,7 +66,11 @@ def check_replaced_data(config: MemberConfig, archive: Archive,
                          if get_timeline(path.name) > get_timeline(archive.last_segment)
                          and history.contains_position(get_timeline(path.name), 0)
                          and path.stat().st_size > 0]
+        # In the archive, an incomplete segment would hide the longer copy of another host.
+        segments = [name for name in segments if is_segment_complete(wal_directory / name)]
         raise RestoreError(
             f"{directory} has WAL that was never archived; nothing was restored. To discard its "
-            f"commits, move that directory out of {config.state_directory}. To keep them, run: "
-            + format_push_command(directory, history_files + segments))
+            f"commits, move that directory out of {config.state_directory}. To keep them, "
+            + ("run: " + format_push_command(directory, history_files + segments) if segments else
+               f"rename it to {config.data_directory.name} on every ledger host, start "
+               "moeserve-ledger and run check-archive, since its last segment is incomplete"))

@@ -216,10 +216,11 @@ def test_a_key_choice_discards_no_wal_that_the_replaced_data_has():
         repository.chmod(0o000)
         ledger.switch_over(None if ledger.wait_for_primary() is host else host)
         primary = ledger.wait_for_primary()
-        ledger.write_wal_segments(1)
         bills = ledger.complete_requests(2)
         ledger.call_admin("POST", "acme/keys", {"revoke_others": True}, 201)
         ledger.worker.stop_unit(get_gateway_unit(0))
+        ledger.write_wal_segments(1)
+        ledger.mark_time()  # A commit in an incomplete segment.
         wait_for_confirmed_position(ledger, primary)
         lsn = ledger.run_sql(primary, "SELECT pg_current_wal_flush_lsn()")
         wait_until(lambda: ledger.run_sql(
@@ -234,9 +235,9 @@ def test_a_key_choice_discards_no_wal_that_the_replaced_data_has():
 
         assert "data.before-restore has WAL that was never archived" in message
         host.run("sh", "-c", message.split("To keep them, run: ")[1])
-        result = ledger.run_restore("--unverified-keys=keep", check=False)
-        if result.returncode:  # The last segment is incomplete, unless it has just timed out.
-            ledger.run_restore(f"--time={result.stderr.split()[-1]}", "--unverified-keys=keep")
+        assert "last segment is incomplete" in run_failing_restore(ledger, "--unverified-keys=keep")
+        host.run("rm", "-r", f"{DATA_DIRECTORY}.before-restore")
+        ledger.run_restore("--unverified-keys=keep")
         ledger.start_restored_ledger()
         assert ledger.fetch_bills() == bills
         assert ledger.client.request("GET", "/v1/usage").status == 401

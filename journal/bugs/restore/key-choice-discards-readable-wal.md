@@ -7,11 +7,14 @@ After a crash it did not even name the directory, since the incomplete segment h
 
 **Cause.** Unarchived WAL counted as lost, whether or not it was readable.
 
-**Fix.** If a replaced data directory continues the archive, the restore is refused with any flag, and prints the command that archives those files. An incomplete segment counts if etcd shows confirmed WAL beyond the archive.
+**Fix.** If a replaced data directory continues the archive, the restore is refused with any flag, and prints the command that archives its complete segments. An incomplete segment counts if etcd shows confirmed WAL beyond the archive.
+
+**Failed attempt.** The command also archived the incomplete segment. The fourth ledger tester, a model, ran it on a lagging standby. That copy then hid the primary's longer one: 3 of 5 bills and a revocation were lost.
+Only the old ledger knows which copy is the longest, so the error now asks to start it.
 
 **Rejected.** Replaying from the directory: the restored timeline would start in WAL that no repository has, so the next restore would fail at that gap.
 
-**Cost.** A repository must be writable first, or the operator moves the directory away. After a crash, the restore needs `--time`, since an incomplete segment looks like a damaged one. The directories of other hosts are not read.
+**Cost.** A repository must be writable first, or the operator moves the directory away. After a crash, the old ledger must start once more. The directories of other hosts are not read.
 
 **Test.** `test_a_key_choice_discards_no_wal_that_the_replaced_data_has`. The test of the second repository now deletes the directory, as the others in its file do.
 
