@@ -189,6 +189,23 @@ def test_a_later_backup_deletes_no_record_that_a_restore_has_recovered(ledger, r
         check_bills(ledger, {"request": 9})
 
 
+@mark_known_issue("the union skips the ledger's final records that the backup has expired")
+def test_a_newer_backup_deletes_no_record_of_a_new_ledger(ledger, tmp_path):
+    bill_request(ledger, "request", CREATED_TIME - 2000, 9)
+    run_query(ledger, "SELECT delete_content('0', 2000)")
+    finalize_periods(ledger, END_TIME)
+    ledger.run_command("backup", tmp_path / "older")
+    expire_records(ledger)
+    ledger.run_command("backup", tmp_path / "newer")
+    replace_lost_ledger(ledger, tmp_path / "older")
+
+    ledger.run_command("restore", tmp_path / "newer")
+
+    assert fetch_usage(ledger) == sum_bills(9)
+    with check_known_issue():
+        check_bills(ledger, {"request": 9})
+
+
 @mark_known_issue("a record that returns past retention has only the tokens of its backup")
 def test_a_report_past_retention_bills_no_token_twice(ledger, dump_file):
     run_query(ledger, format_accept("request", CREATED_TIME)
@@ -204,6 +221,26 @@ def test_a_report_past_retention_bills_no_token_twice(ledger, dump_file):
 
     with check_known_issue():
         assert fetch_usage(ledger) == sum_bills(9)
+
+
+@mark_known_issue("the union posts the calls that the ledger lacks at the time of the restore")
+def test_a_newer_backup_keeps_calls_in_the_month_to_which_they_were_deferred(ledger, tmp_path):
+    bill_request(ledger, "request", CREATED_TIME, 2)
+    ledger.run_command("tenant", "update", "acme", "--monthly-expert-calls=1")
+    finalize_periods(ledger, END_TIME)
+    ledger.run_command("backup", tmp_path / "older")
+    run_query(ledger, "SELECT replay_deliveries('{request}', '{1}', '{1}', '{9}', '{running}', "
+                      "'{a}'); SELECT roll_up_usage()")
+    ledger.run_command("backup", tmp_path / "newer")
+    [(month_end,)] = run_query(ledger, "SELECT get_month_bound(get_month_start(), 1)")
+    month_calls = fetch_usage(ledger, month_end)[-1]
+    replace_lost_ledger(ledger, tmp_path / "older")
+
+    ledger.run_command("restore", tmp_path / "newer")
+
+    assert fetch_usage(ledger) == sum_bills(9)
+    with check_known_issue():
+        assert fetch_usage(ledger, month_end)[-1] == month_calls
 
 
 def test_an_undone_accept_stays_undone(ledger, restore, dump_file):

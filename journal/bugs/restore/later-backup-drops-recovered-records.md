@@ -11,3 +11,6 @@
 **Cost.** A point-in-time restore also exports the expired requests of the oldest partition: up to a day of them without a dispute period.
 
 **Test.** `test_a_later_backup_deletes_no_record_that_a_restore_has_recovered`.
+
+**Still open.** The fourth ledger tester, a model, restored both dumps in that order into a new ledger. That has the older dump's `retained_since`, so its final records are skipped again. Dropping the lower bound was not tried.
+`test_a_newer_backup_deletes_no_record_of_a_new_ledger` is its expected failure.
