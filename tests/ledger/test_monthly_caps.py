@@ -112,17 +112,38 @@ def test_body_that_is_larger_than_the_cap_keeps_the_cap(cluster):
         assert calls < CAP + FIRST_TOKEN_CALLS
 
 
-def test_resume_cannot_claim_tokens_past_the_cap(cluster):
-    _, clients = create_clients(cluster)
+def resume_undelivered_stream(cluster, clients, last_position):
     with freeze_processes(cluster.get_pids("expert-host")):
         stream = clients[0].open_stream(make_body(0))
         stream.close()
+    wait_for_record(clients[0], stream.request_id, "failed")  # It has released its grant.
+    return clients[1].request(
+        "GET", f"/v1/requests/{stream.request_id}/stream?starting_after={last_position}")
 
-    response = clients[1].request(
-        "GET", f"/v1/requests/{stream.request_id}/stream?starting_after=400")
+
+def test_resume_cannot_claim_tokens_past_the_cap(cluster):
+    _, clients = create_clients(cluster)
+    assert count_expert_calls(2, 0, 210) > CAP + FIRST_TOKEN_CALLS
+
+    response = resume_undelivered_stream(cluster, clients, last_position=209)
 
     assert b"insufficient_quota" in response.content and b'"position"' not in response.content
     assert read_settled_calls(clients[0]) < CAP + FIRST_TOKEN_CALLS
+
+
+@mark_known_issue("a resume's positions count as reserved until its replay has reached them all")
+def test_resume_far_past_the_cap_is_not_retryable(start_cluster):
+    # A token takes at least 24 ms, so the replay outlasts the 3 s for a resume's first grant.
+    cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS,
+                            expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.001"])
+    _, clients = create_clients(cluster, cap=1000)
+
+    response = resume_undelivered_stream(cluster, clients, last_position=3900)
+
+    error = response.parse_json(429)["error"]
+    assert read_settled_calls(clients[0]) < 1000 + FIRST_TOKEN_CALLS
+    with check_known_issue():
+        assert error["code"] == "insufficient_quota"
 
 
 @pytest.mark.parametrize("old_cap", [None, 10**12])
