@@ -103,7 +103,7 @@ In the runs without next turns, the accept with its lookup had a p99 of 136, 182
 ## Every key
 
 Each early end of the search [hid a paid answer](../bugs/serving/lookup-ends-too-early.md), so it now lists all keys of a prompt in one statement. The probes grow with the prompt's length, and the rows have fixed limits.
-The figures are the least of 100 calls of `match_prompt()`, with both versions running at once on busy cores. Other runs differed by up to 60%.
+The figures precede the limit on keys, and are the least of 100 calls of `match_prompt()`, with both versions running at once on busy cores. Other runs differed by up to 60%.
 
 | Lookup | With a cache hit: before, after | Without one |
 |---|---|---|
@@ -114,6 +114,10 @@ The figures are the least of 100 calls of `match_prompt()`, with both versions r
 | A second turn after 241 answers to its first prompt | 1,728, 1,464 µs | 1,358, 1,672 µs |
 
 At 1,650 requests/s with 40% of next turns, that computes to 0.1 cores more, or 4% of the primary's time. No soak was run.
+
+**A regression.** A tenant that sent every prefix of one text made each lookup read up to 1,600 keys, and got 503 for a fifth of its arrays (the fourth bills tester, a model). The keys now have a limit, which is lower within the cache hit.
+Twelve such tenants, with prefixes of up to 800 tokens, took 5 s before the change and 68 s without a limit. A fixed limit of 256 took 35 s, one of 64 took 11 s, and the chosen one 7 s; single runs.
+So the cached prompts that hide an evicted answer now number 32, not one. Storing each request's `max_tokens` would save the joins, but not the probes.
 
 For over 256 answers to one prompt, an index of outputs was considered again: maintenance would add the first 400 tokens of each ended output to its row, and a lookup would compare its two neighbors.
 That is an update of two indexes for each request, and misses outputs with `n`, late deliveries, and outputs that differ only after those tokens. It was not built.

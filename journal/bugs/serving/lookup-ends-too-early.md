@@ -10,7 +10,7 @@
 | Ten later prompts branched off inside an answer. Its next turn paid 23,188 calls, not 280 | The search ended after eight keys without a matching row | That limit is deleted, as keys no longer cost a statement each | The same |
 | 260 later prompts differed from a prompt in their last three tokens. Its next turn paid 28,064 calls | They shared its key, and so its 256 rows | The index includes these tokens | Up to 16 bytes for each entry |
 
-**Still open.** Over 256 later answers to the same prompt hide an earlier one; [the design](../../design/paid-prefixes.md#fewer-statements) has the attempt. So do 256 long answers to other prompts that start the next turn, or 2,048 of any length.
+**Still open.** Over 256 later answers to the same prompt hide an earlier one; [the design](../../design/paid-prefixes.md#fewer-statements) has the attempt. So do 256 longer prompts that start the next turn apart from their last tokens, or 32 if the prefix cache has them all.
 
 **Tests.** `test_next_turn_of_an_open_stream_pays_for_none_of_it_after_a_shorter_answer`, `test_burst_of_unbilled_requests_pays_for_no_paid_system_prompt`, `test_answer_with_many_branches_is_paid_once`,
 `PromptPrefixTest.PromptsThatEndInsideAnOutputDoNotHideIt` and `PromptsWithOtherLastTokensDoNotHideAnOutput`. `test_oldest_of_many_answers_to_one_prompt_is_paid_once` is an expected failure.

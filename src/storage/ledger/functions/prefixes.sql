@@ -166,8 +166,8 @@ $$;
 
 -- Returns the recent requests whose prompt, without its suffix, starts the first
 -- `max_count` tokens of `prompt`, as PrefixMatch. It omits those that have ended and match
--- at most `known_count` tokens, or the paid ones of an earlier row. It visits every key,
--- because the output of any shorter prompt can continue past a longer one.
+-- at most `known_count` tokens, or the paid ones of an earlier row. No match ends the search
+-- of the longest keys, because a shorter prompt's output can continue past a longer prompt.
 CREATE OR REPLACE FUNCTION match_earlier_prompts(
   item_number bigint, tenant bigint, prompt_hashes bytea, prompt bytea, known_count integer,
   max_count integer)
@@ -184,7 +184,10 @@ BEGIN
     FOR other IN
       SELECT id, stem_end, suffix, choice_count, spooled_tokens, spooled_hash, state.*
       FROM (SELECT stem_end, prefixes.*
-            FROM list_prefix_keys(tenant, prompt_hashes, prompt, min_count, max_count),
+            FROM (SELECT * FROM list_prefix_keys(tenant, prompt_hashes, prompt, min_count,
+                                                 max_count)
+                  -- At least 32 of them are within `known_count`, unless 224 are not.
+                  LIMIT least(32 + greatest(max_count - known_count, 0), 256)) AS keys,
               list_key_rows(tenant, key_hashes, key_stem, stem_end, prompt, known_count,
                             is_whole) AS prefixes
             LIMIT 2048) AS prefixes, LATERAL (

@@ -203,6 +203,19 @@ TEST_F(PromptPrefixTest, KnownLongerPromptDoesNotHideALaterOutput) {
   EXPECT_EQ(CountPaidTokens(query), 239);
 }
 
+TEST_F(PromptPrefixTest, VisitsFewPromptsWithinTheKnownCount) {
+  StartGateway(Backend::kPostgres);
+  PrefixQuery query = MakeQuery(DrawTokens(100));
+  for (int index = 0; index < 50; ++index) {
+    AcceptPrompt(query.prompt);
+    query.prompt.push_back(7);
+  }
+
+  EXPECT_GE(FindMatches(query).size(), 50);
+  query.known_token_count = 148;
+  EXPECT_EQ(FindMatches(query).size(), 32);
+}
+
 TEST_F(PromptPrefixTest, CountsOnlyRecordedDeliveries) {
   StartGateway(Backend::kPostgres);
   const Tokens prompt = DrawTokens(200);
