@@ -13,9 +13,6 @@ constexpr Duration kMinPrefixQueryInterval = std::chrono::milliseconds(20);
 // Bounds the rows that a waiting lookup reads per second, in batches that all
 // tenants share.
 constexpr Duration kQueryIntervalPerMatch = std::chrono::milliseconds(10);
-// An owner renews its lease every second, and the age includes the delay of its
-// writes. So a punctual renewal follows all writes that were due before it.
-constexpr Duration kMaxPunctualRenewalAge = std::chrono::milliseconds(1500);
 // From a delivery until its write is due.
 constexpr Duration kMaxFirstWriteDelay = std::chrono::milliseconds(300);
 constexpr Duration kMaxLaterWriteDelay = std::chrono::milliseconds(1000);
@@ -91,10 +88,10 @@ void CachedTokenLookup::HandleMatches(const std::vector<PrefixMatch>& matches) {
       write_delay = kMaxLaterWriteDelay;
   }
   const TimePoint now = Clock::now();
-  wait_start_time_ = wait_start_time_.value_or(now);
+  if (!wait_) wait_.emplace(now);
   if (!renewal_age) {
     // The other request may be a concurrent one, so its owner gets no longer.
-    const TimePoint deadline = *wait_start_time_ + kMaxFirstWriteDelay;
+    const TimePoint deadline = wait_->start_time() + kMaxFirstWriteDelay;
     const auto unbilled_count = std::ranges::count_if(
         matches, std::bind_front(&CachedTokenLookup::MayPayForStart, this));
     if (unbilled_count == 0 || query_time_ >= deadline)
@@ -103,18 +100,10 @@ void CachedTokenLookup::HandleMatches(const std::vector<PrefixMatch>& matches) {
         std::min(unbilled_count * kQueryIntervalPerMatch, deadline - now));
   }
 
-  const TimePoint renewal_time = now - *renewal_age;
-  if (*renewal_age > kMaxPunctualRenewalAge) {
-    punctual_start_time_.reset();
-  } else if (!punctual_start_time_) {
-    punctual_start_time_ = now;
-  } else if (renewal_time >= *punctual_start_time_ + write_delay) {
-    return Finish(token_count_);
-  }
-  if (now >= *wait_start_time_ + kOwnerTimeout && !punctual_start_time_) {
-    // A slow ledger makes every renewal late.
-    if (renewal_time >= *wait_start_time_ + write_delay)
-      return Finish(token_count_);
+  const CommitWait::State state =
+      wait_->RecordRenewalAge(now, *renewal_age, write_delay);
+  if (state == CommitWait::State::kCommitted) return Finish(token_count_);
+  if (state == CommitWait::State::kTimedOut) {
     return Finish(absl::UnavailableError(
         "the gateway of the previous turn has not committed its bill"));
   }
@@ -123,7 +112,7 @@ void CachedTokenLookup::HandleMatches(const std::vector<PrefixMatch>& matches) {
 
 void CachedTokenLookup::ScheduleQuery(Duration min_delay) {
   timer_->expires_after(std::max({min_delay, kMinPrefixQueryInterval,
-                                  (Clock::now() - *wait_start_time_) / 4}));
+                                  (Clock::now() - wait_->start_time()) / 4}));
   timer_->async_wait([this, timer = std::weak_ptr(timer_)](auto /*error*/) {
     if (!timer.expired()) SendQuery();
   });

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/timer.h"
+#include "gateway/commit_wait.h"
 #include "gateway/request_context.h"
 
 namespace moeserve {
@@ -18,9 +19,6 @@ namespace moeserve {
 // Destroying it stops it.
 class CachedTokenLookup {
  public:
-  // For the owner of such a delivery to renew its lease.
-  static constexpr Duration kOwnerTimeout = std::chrono::seconds(4);
-
   // Returns false if no lookup can raise `hit_token_count`.
   static bool IsNeeded(const GenerationRequest& request, int hit_token_count);
 
@@ -54,9 +52,7 @@ class CachedTokenLookup {
   LedgerCallback<int> on_done_;
   int token_count_;
   TimePoint query_time_;
-  std::optional<TimePoint> wait_start_time_;
-  // Since when all awaited owners have renewed their leases on schedule.
-  std::optional<TimePoint> punctual_start_time_;
+  std::optional<CommitWait> wait_;
   const std::shared_ptr<Timer> timer_;  // Callbacks check its lifetime.
 };
 

@@ -9,7 +9,6 @@
 
 #include "base/timer.h"
 #include "gateway/api/decoded_choice.h"
-#include "gateway/cached_token_lookup.h"
 #include "gateway/http_responses.h"
 #include "gateway/request_content.h"
 #include "gateway/request_errors.h"
@@ -109,7 +108,7 @@ void AnswerLoader::LoadAnswers(const Tenant& tenant, ReferencedAnswers& answers,
       {.tenant_id = tenant.id,
        .id = ids.extract(ids.begin()).value(),
        .include_payload = true},
-      answers.arrival_time_,
+      CommitWait(answers.arrival_time_),
       [this, tenant, &answers,
        on_done = std::move(on_done)](absl::StatusOr<RequestRecord> record) {
         shares_.Release(tenant.id, 1);
@@ -123,28 +122,27 @@ void AnswerLoader::LoadAnswers(const Tenant& tenant, ReferencedAnswers& answers,
       });
 }
 
-void AnswerLoader::FindCurrentRecord(const RequestQuery& query,
-                                     TimePoint arrival_time,
+void AnswerLoader::FindCurrentRecord(const RequestQuery& query, CommitWait wait,
                                      LedgerCallback<RequestRecord> on_record) {
-  const TimePoint query_time = Clock::now();
-  const TimePoint due_time = arrival_time + kMaxCheckpointDelay;
   context_.ledger.FindRequest(
       query, [=, this, on_record = std::move(on_record)](
-                 absl::StatusOr<RequestRecord> record) {
-        if (!record.ok() || record->status != RequestStatus::kRunning ||
-            query_time - record->renewal_age.value_or(Duration::zero()) >=
-                due_time) {
+                 absl::StatusOr<RequestRecord> record) mutable {
+        if (!record.ok() || record->status != RequestStatus::kRunning)
           return on_record(std::move(record));
-        }
-        if (query_time >= due_time + CachedTokenLookup::kOwnerTimeout) {
+        const CommitWait::State state = wait.RecordRenewalAge(
+            Clock::now(), record->renewal_age.value_or(Duration::zero()),
+            kMaxCheckpointDelay);
+        if (state == CommitWait::State::kCommitted)
+          return on_record(std::move(record));
+        if (state == CommitWait::State::kTimedOut) {
           return on_record(absl::UnavailableError(
               "the gateway of the referenced answer has not committed it"));
         }
         const auto timer = std::make_shared<Timer>(context_.event_loop,
                                                    kRunningAnswerPollInterval);
         timer->async_wait(
-            [this, timer, query, arrival_time, on_record](auto /*error*/) {
-              FindCurrentRecord(query, arrival_time, on_record);
+            [this, timer, query, wait, on_record](auto /*error*/) {
+              FindCurrentRecord(query, wait, on_record);
             });
       });
 }

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "gateway/body_worker.h"
+#include "gateway/commit_wait.h"
 #include "gateway/request_context.h"
 #include "gateway/tenant_shares.h"
 #include "model/text/chat_template.h"
@@ -57,8 +58,8 @@ class AnswerLoader {
 
  private:
   // Runs `on_record` once the record has all tokens that were delivered before
-  // `arrival_time`, or with an error if their gateway is too late.
-  void FindCurrentRecord(const RequestQuery& query, TimePoint arrival_time,
+  // the start of `wait`, or with an error if their gateway is too late.
+  void FindCurrentRecord(const RequestQuery& query, CommitWait wait,
                          LedgerCallback<RequestRecord> on_record);
   void SubmitDecoding(const Tenant& tenant, RequestRecord record,
                       ReferencedAnswers& answers, const Callback& on_done);

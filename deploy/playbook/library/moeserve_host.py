@@ -88,6 +88,10 @@ class Host:
     def is_current(self, unit: Unit) -> bool:
         return bool(self.state["revisions"].get(unit["name"]) == self.get_revision(unit))
 
+    def runs_package(self, unit: Unit) -> bool:
+        """False also after an installation, until the unit has restarted."""
+        return str(self.state["revisions"].get(unit["name"])).startswith(self.package_digest)
+
     def is_down(self, unit: Unit) -> bool:
         """Another unhealthy unit may only depend on a failed one, so it waits for its batch."""
         return not is_active(unit["name"]) or (
@@ -129,6 +133,9 @@ class Host:
                 steps.append("start")
             elif not self.is_current(unit):
                 steps.append(f"restart_{unit['role'].replace('-', '_')}")
+            if (unit["role"] == "orchestrator" and not self.is_down(unit)
+                    and not self.runs_package(unit)):
+                steps.append("upgrade_orchestrator")
             if unit["role"] == "gateway" and not self.is_down(unit):
                 steps.append("keep_gateway")
             elif unit["role"] == "gateway" and unit["name"] not in self.state["unverified"]:
@@ -136,8 +143,6 @@ class Host:
             if unit["name"] == LEDGER_UNIT and is_healthy(unit) and self.is_primary(unit):
                 steps.append("primary")
         missing_files = self.list_missing_files()
-        if "moeserve.deb" in missing_files and "restart_orchestrator" in steps:
-            steps.append("upgrade_orchestrator")
         if missing_files:
             will_install = any(step.startswith(("start", "restart")) for step in steps)
             steps += ["install"] + ["install_only"] * (not will_install)

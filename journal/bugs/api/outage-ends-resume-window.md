@@ -11,5 +11,5 @@ The extension is bounded, so repeated outages cannot stop the deletion. Queueing
 
 **Test.** `KeepsARequestWhoseWindowEndsInAnOutage`.
 
-**Open.** If only the client's gateway is cut off, the others' maintenance continues. The restart would have to be relayed, which needs a new call between gateways.
+**Open.** An outage of under 3 s is not noticed, so a resume in the last second of its window can still get 410 (the tester of this fix, a model). If only the client's gateway is cut off, the others' maintenance continues. The restart would have to be relayed, which needs a new call between gateways.
 `test_refusal_of_a_gateway_without_a_ledger_restarts_the_resume_window` is the expected failure.

@@ -4,8 +4,10 @@
 
 **Cause.** The lookup trusted a `running` record 1 s after the request's arrival, whether or not its owner could commit. An idle connection recovers sooner than one in TCP's backoff.
 
-**Fix.** The lookup reads the owner's renewal age in the same snapshot, with the function that the lookup of paid tokens uses. It waits until the owner has committed all that was due 1 s after the arrival, and answers 503 after 4 s more.
+**Fix.** The lookup reads the owner's renewal age in the same snapshot, with the function that the lookup of paid tokens uses. It waits by the same rule, `CommitWait`, and answers 503 after 4 s.
 
-**Cost.** A reference to a stream that still runs takes up to 2 s, not 1. One to a dead gateway's stream gets 503 until its lease has expired or its spool is replayed.
+**A first version** trusted one renewal. Its tester, a model, delayed that renewal by the outage, and got 10 of 12 answers truncated again: the delay of writes is computed when a renewal is sent, and its time when it is executed.
 
-**Test.** `test_reference_to_a_stopped_stream_gets_503_until_its_text_is_committed`.
+**Cost.** A reference to a stream that still runs takes about 2 s, not 1. One to a dead gateway's stream gets 503 until its lease has expired or its spool is replayed.
+
+**Test.** `test_reference_to_a_stopped_stream_gets_503_until_its_text_is_committed`, and `commit_wait_test.cc`.

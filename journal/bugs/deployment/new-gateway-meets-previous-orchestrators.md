@@ -9,6 +9,8 @@
 
 Starting such a gateway in the gateways' step would be better than a refusal. But its host's target starts all units, the health check expects it, and it may be the host that runs that check.
 
+The first version looked for a missing package, so it did not refuse once an interrupted run had installed that for the expert hosts (its tester, a model). It now reads each orchestrator's revision.
+
 **Cost.** An operator adds gateways and changes the package in two runs. A request needs one round trip for each refusal.
 
 **Tests.** `test_upgrade_survives_a_broken_package_and_an_interruption_without_a_failed_request` and `test_schema_reaches_the_only_upgraded_orchestrator`.
