@@ -70,7 +70,9 @@ TEST_F(LedgerIdentityTest, SettlementOfAnUnknownRequestIsBilledAfterARestore) {
   ASSERT_TRUE(RunUntil(
       [&] { return gateway.ledger->IsAvailable(); }));  // The slot is free.
 
+  // A restore locks the tables, so it commits between two replays.
   OpenTransaction(options_.url, R"(
+    LOCK streams IN EXCLUSIVE MODE;
     INSERT INTO requests TABLE saved_requests;
     INSERT INTO streams TABLE saved_streams)")
       .Commit();
