@@ -77,3 +77,17 @@ All fixes at the limits together (6db06f44 against 4a259eef), alternated four ti
 | PostgreSQL's CPU time for a token, µs | 16.0, 16.6, 15.7, 18.2 | 18.7, 17.4, 17.6, 18.5 |
 | The gateway's | 46, 49, 46, 50 | 52, 47, 48, 48 |
 | Refused requests, of about 700 | 5, 34, 0, 0 | 100, 18, 0, 0 |
+
+The later fixes (4a259eef against 55b477c4), among them the complete lookup of paid tokens and the collapse of huge pages on one thread, alternated three times on an idle VM with 32 AVX2 cores.
+`peak` had the same load for 25 s, and the soak was `--case base --duration 90 --rows 600000`. The VM's speed varied, and the later commit ran second in each pair.
+
+| | Before | After |
+|---|---|---|
+| `peak`: tokens/s for each core | 141, 164, 156 | 146, 156, 139 |
+| PostgreSQL's CPU time for a token, µs | 23.1, 19.1, 20.3 | 20.6, 23.1, 24.3 |
+| Refused requests, of 560 to 730 | 232, 0, 19 | 173, 17, 261 |
+| Soak: accept p99, ms | 43, 38, 35 | 39, 41, 60 |
+| The slowest accept, ms | 116, 108, 105 | 98, 110, 132 |
+| The primary's cores | 3.0, 3.2, 3.0 | 3.1, 3.4, 3.2 |
+
+The primary needs about 5% more CPU time. The median of `peak` is 6% lower, which is within the range of the runs before.
