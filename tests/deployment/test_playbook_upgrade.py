@@ -96,6 +96,11 @@ def test_upgrade_survives_a_broken_package_and_an_interruption_without_a_failed_
                 assert process.poll() is None
             # The primary's host has the new files by now, and still runs the previous member.
             assert_wal_is_archived(primary, repository)
+            inventory = deployment.inventory_file.read_text()
+            deployment.inventory_file.write_text(
+                inventory.replace('"10.9.0.12",', '"10.9.0.12", gateway-count = 2,'))
+            deployment.run_playbook(package_file, "A gateway of worker-2 is down or new")
+            deployment.inventory_file.write_text(inventory)
             stopped_units = deployment.run_playbook(package_file)
             load.wait_for_progress()
 
