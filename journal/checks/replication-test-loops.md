@@ -1,6 +1,6 @@
 # Loops of the replication tests on busy cores
 
-The member fixer, a model, ran three to seven ledgers at once on four cores, to find the causes of intermittent failures.
+A developer, a model, ran three to seven ledgers at once on four cores, to find the causes of intermittent failures.
 
 | What ran | Result |
 |---|---|

@@ -57,5 +57,16 @@ Another model read the removed lines from 321b17d6 to 80c10490, and the changes 
 | `test_next_turn.py` | Restored: two cases require a hit for every turn, on alternating gateways |
 | `body_budget_test.cc`, `test_large_body_is_formatted_off_the_event_loop` | Their mechanisms are gone. `large_responses_test.cc` bounds each turn by counting |
 | The second draw in `grammar_matcher_test.cc` | Other exact masks, for a changed rule |
-| `AgeRequests()` in `prompt_prefixes_test.cc`; the age of 10 minutes in `retention_store_test.cc` | Setup only: the assertions are the same |
 | The remaining files | Changed signatures, added cases, and expected failures that became requirements |
+
+## A third check
+
+Another reviewer, a model, read the changes from 4a259eef to c3a9da29, and found five looser tests. Its edits were applied, and not reviewed again.
+
+| Test | Looser because | Now |
+|---|---|---|
+| `test_long_gap_names_the_paused_node` | A trial that names another pause was repeated up to ten times | Two trials. That is still looser than the one of 0.8.0 |
+| `test_resume_cannot_claim_tokens_past_the_cap` | It resumes nearer to the cap, and without a race | The earlier case is back as a test that also accepts the retryable 429, which has its own expected failure |
+| `ForwardClockStepExpiresNothing` | `AgeRequests()` replaces `is_outage()` | It checks the step with the product's function |
+| `retention_store_test.cc` | Its requests ended 10 minutes ago | 5 minutes again |
+| `SecondDrawDoesNotPostponeTheDecision` | Two masks were no longer compared | They are again |

@@ -155,6 +155,9 @@ def test_one_thread_collapses_huge_pages(start_single_host):
         while not future.done():
             thread_ids.update(list_collapsing_threads(pid))
         future.result()
+    deadline = time.monotonic() + 2  # A block is collapsed 1 s after its load.
+    while time.monotonic() < deadline:
+        thread_ids.update(list_collapsing_threads(pid))
 
     assert len(thread_ids) <= 1
 

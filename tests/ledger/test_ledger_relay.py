@@ -112,7 +112,7 @@ def test_revocation_ends_the_stream_of_a_gateway_without_any_route(start_cluster
         stream.close()
 
     with check_known_issue():
-        assert len(stream.positions) < LONG_BODY["max_tokens"]
+        assert (stream.error or {}).get("code") == "invalid_api_key"
 
 
 @pytest.fixture

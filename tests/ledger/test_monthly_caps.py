@@ -131,6 +131,20 @@ def test_resume_cannot_claim_tokens_past_the_cap(cluster):
     assert read_settled_calls(clients[0]) < CAP + FIRST_TOKEN_CALLS
 
 
+def test_resume_that_races_its_owner_gets_no_token_past_the_cap(cluster):
+    _, clients = create_clients(cluster)
+    with freeze_processes(cluster.get_pids("expert-host")):
+        stream = clients[0].open_stream(make_body(0))
+        stream.close()
+
+    response = clients[1].request(
+        "GET", f"/v1/requests/{stream.request_id}/stream?starting_after=400")
+
+    assert b"insufficient_quota" in response.content or b"rate_limit_exceeded" in response.content
+    assert b'"position"' not in response.content
+    assert read_settled_calls(clients[0]) < CAP + FIRST_TOKEN_CALLS
+
+
 @mark_known_issue("a resume's positions count as reserved until its replay has reached them all")
 def test_resume_far_past_the_cap_is_not_retryable(start_cluster):
     # A token takes at least 24 ms, so the replay outlasts the 3 s for a resume's first grant.

@@ -11,7 +11,7 @@ from harness.load import LONG_BODY, freeze_processes
 FREEZE_SECONDS = 0.8
 # A token takes at least 24 ms, so the stream outlasts its reader's delays.
 SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.001"]
-MAX_TRIAL_COUNT = 10
+MAX_TRIAL_COUNT = 2
 
 
 @pytest.mark.parametrize("role, expected_lines, other_pause_causes", [

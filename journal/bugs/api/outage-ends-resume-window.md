@@ -7,7 +7,7 @@
 **Fix.** During an outage and for 75 s after it, which outlasts the longest hint, maintenance keeps content for 7 minutes longer. A longer outage already pauses it.
 The extension is bounded, so repeated outages cannot stop the deletion. Queueing the failed writes was rejected: they would race with maintenance, and be lost with their gateway.
 
-**Cost.** Up to 75 s more of payloads after an outage. A new ledger counts as one that has just returned, so two retention tests now end their requests 10 minutes ago, not 5. That is still between their window and the default.
+**Cost.** Up to 75 s more of payloads after an outage. A new ledger counts as one that has just returned, so two retention tests now move its start into the past.
 
 **Test.** `KeepsARequestWhoseWindowEndsInAnOutage`.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** On Granite, with a schema that is not in the prompt, 22 degrees became `-2` and room 204 `null`: 6 of 30 unselected tasks. The phone number 555-1234 became 555, and 1,234,567 became 1.
 
-**Cause.** After a masked token, the [second draw](masked-model-drifts.md) removed all whitespace and all digits. Granite has no token for a space with a digit, so every positive number starts with the
+**Cause.** After a masked token, the [second draw](../api/masked-model-drifts.md) removed all whitespace and all digits. Granite has no token for a space with a digit, so every positive number starts with the
 token for a space. And a separator that the model copies is no wish to end the number. The test on Granite compared only answers that are valid without the constraint, which never reach a second draw.
 
 **Fix.** One space stays if the masked token began with one and a number may start. Digits stay after `-` and `_`. After a comma outside arrays and objects nothing is removed, since it can only separate thousands.

@@ -1,6 +1,6 @@
 # A candidate yielded to the primary that it had deposed
 
-**Found by** the member fixer, a model, while looking for the states in which [a one-way partition](sql-error-ends-caught-up-marker.md) leaves no primary. On busy cores, one of the first four runs with the fix reached the state in which the candidate used to yield.
+**Found by** a developer, a model, while looking for the states in which [a one-way partition](sql-error-ends-caught-up-marker.md) leaves no primary. On busy cores, one of the first four runs with the fix reached the state in which the candidate used to yield.
 
 **Cause.** Until the other standby follows it, a candidate lacks evidence, and then yields to any member with newer WAL. A deposed primary that it can still reach is often a few records ahead.
 Without a leader, both standbys stop streaming. The former primary then writes its shutdown checkpoint, and Patroni lets nobody race while a reachable member is ahead, although that one cannot reach etcd.

@@ -233,6 +233,9 @@ TEST(GrammarMatcherTest, SecondDrawDoesNotPostponeTheDecision) {
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":3)", '}'), "123456789");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", ']'), "\t\n\r }");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '.'), "\t\n\r }");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", ','), "\t\n\r }");
+  EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81)", '-'),
+            "\t\n\r 0123456789Ee}");
   EXPECT_EQ(list_bytes(R"({"a":0,"b":"1a","c":81 )", ','), "}");
 }
 

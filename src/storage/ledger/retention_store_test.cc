@@ -27,8 +27,11 @@ class RetentionTest : public LedgerTest {
     item.created_time -= int64_t{age_days} * 86400;
     ASSERT_OK(AcceptRequests(/*lease_id=*/1, connection, {&item, 1}));
     ReportTokens(connection, item.id, 3);
-    ASSERT_OK(connection.ExecuteScript(
-        "UPDATE streams SET ended_at = now() - interval '10 min'"));
+    // An outage would extend the resume window.
+    ASSERT_OK(connection.ExecuteScript(R"(
+      UPDATE streams SET ended_at = now() - interval '5 min';
+      UPDATE availability SET start_time = now() - interval '1 day',
+                              last_renewal_time = now() + interval '1 day')"));
   }
 
   int64_t CountRequests() const {

@@ -367,7 +367,6 @@ TEST_F(PromptPrefixTest, ForwardClockStepExpiresNothing) {
   StartGateway(Backend::kPostgres);
   const Tokens prompt = DrawTokens(200);
   SettleOutput(AcceptPrompt(prompt), MakeTokens(30));
-  AgeRequests("2 min");
   ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
   const auto expect_paid_history = [&] {
     ASSERT_OK(connection.ExecuteScript("SELECT expire_prefixes(10)"));
@@ -376,8 +375,9 @@ TEST_F(PromptPrefixTest, ForwardClockStepExpiresNothing) {
   };
 
   ASSERT_OK(connection.ExecuteScript(
-      "UPDATE availability SET last_renewal_time = now() - interval '4 min'; "
-      "UPDATE streams SET ended_at = ended_at - interval '4 min'; "
+      "UPDATE availability SET start_time = now() - interval '1 day', "
+      "  last_renewal_time = now() - interval '4 min'; "
+      "UPDATE streams SET ended_at = ended_at - interval '6 min'; "
       "SELECT expire_prefixes(10)"));
 
   expect_paid_history();
