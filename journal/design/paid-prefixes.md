@@ -117,6 +117,8 @@ At 1,650 requests/s with 40% of next turns, that computes to 0.1 cores more, or 
 
 **A regression.** A tenant that sent every prefix of one text made each lookup read up to 1,600 keys, and got 503 for a fifth of its arrays (the fourth bills tester, a model). The keys now have a limit, which is lower within the cache hit.
 Twelve such tenants, with prefixes of up to 800 tokens, took 5 s before the change and 68 s without a limit. A fixed limit of 256 took 35 s, one of 64 took 11 s, and the chosen one 7 s; single runs.
+With 64 answers to each of 32 prefixes, a lookup still joined 2,048 rows, and half of the arrays got 503 (the tester of that limit, a model). Rows within the cache hit are now limited to 512:
+no 503, and 3.5 and 3.9 s in place of 10.5, against 1.0 s before the change. `KnownIssueFindsAnAnswerBehindManyAnswersWithinTheHit` shows what that limit hides.
 So the cached prompts that hide an evicted answer now number 32, not one. Storing each request's `max_tokens` would save the joins, but not the probes.
 
 For over 256 answers to one prompt, an index of outputs was considered again: maintenance would add the first 400 tokens of each ended output to its row, and a lookup would compare its two neighbors.

@@ -6,7 +6,7 @@ from harness.program import REPOSITORY_ROOT
 
 LEDGER_DIRECTORY = REPOSITORY_ROOT / "src/storage/ledger"
 # By the number of the newest migration. Never change the entry of a released one.
-FUNCTION_CHECKSUMS = {27: "48aecc02330f239e", 34: "314d0fdcc4afa3d5"}
+FUNCTION_CHECKSUMS = {27: "48aecc02330f239e", 34: "07e57ee2ef0f5425"}
 RELEASED_MIGRATION_COUNT = 27
 RELEASED_MIGRATIONS_CHECKSUM = "f67a5666b12942d8"
 

@@ -190,7 +190,8 @@ BEGIN
                   LIMIT least(32 + greatest(max_count - known_count, 0), 256)) AS keys,
               list_key_rows(tenant, key_hashes, key_stem, stem_end, prompt, known_count,
                             is_whole) AS prefixes
-            LIMIT 2048) AS prefixes, LATERAL (
+            LIMIT least(512 + 8 * greatest(max_count - known_count, 0), 2048)) AS prefixes,
+      LATERAL (
         SELECT tokens, recent_tokens, ended_at, lease_id,
                count_recorded_tokens(requests, streams) AS recorded_count
         FROM streams JOIN requests USING (id)

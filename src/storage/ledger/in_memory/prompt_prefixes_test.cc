@@ -5,6 +5,7 @@
 #include <random>
 #include <vector>
 
+#include "gtest/gtest-spi.h"
 #include "storage/ledger/in_memory/contract_fixture_testing.h"
 #include "storage/ledger/request_store.h"
 #include "storage/ledger/schema.h"
@@ -201,6 +202,24 @@ TEST_F(PromptPrefixTest, KnownLongerPromptDoesNotHideALaterOutput) {
             1);
   SettleOutput(ownership, MakeTokens(40));
   EXPECT_EQ(CountPaidTokens(query), 239);
+}
+
+// The limit on rows keeps such lookups from timing out.
+TEST_F(PromptPrefixTest, KnownIssueFindsAnAnswerBehindManyAnswersWithinTheHit) {
+  StartGateway(Backend::kPostgres);
+  const Tokens prompt = DrawTokens(100);
+  SettleOutput(AcceptPrompt(prompt), MakeTokens(100));
+  for (int index = 0; index < 520; ++index) {
+    SettleOutput(
+        AcceptPrompt(JoinTokens(prompt, MakeTokens(8 + index % 4 * 8))), {7});
+  }
+  PrefixQuery query = MakeQuery(JoinTokens(prompt, MakeTokens(110)));
+  ASSERT_EQ(CountPaidTokens(query), 199);
+
+  query.known_token_count = 132;
+
+  const int paid_count = CountPaidTokens(query);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(paid_count, 199), "paid_count");
 }
 
 TEST_F(PromptPrefixTest, VisitsFewPromptsWithinTheKnownCount) {
