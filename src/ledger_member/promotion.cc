@@ -11,6 +11,7 @@
 #include "ledger_member/io/etcd_client.h"
 #include "ledger_member/io/files.h"
 #include "ledger_member/io/observer.h"
+#include "ledger_member/io/patroni_client.h"
 #include "ledger_member/io/tasks.h"
 #include "ledger_member/rules/state_machine.h"
 #include "ledger_member/timeline_files.h"
@@ -102,6 +103,18 @@ NameSet ListContainedMembers(const Report& candidate, const Reports& reports) {
   return names;
 }
 
+// Patroni's status can time out while its server starts. Only an accepted loss
+// depends on the difference.
+Reports MarkStartingMembers(const MemberConfig& config, Reports reports) {
+  for (Report& report : reports) {
+    if (report.state == State::kUnreachable &&
+        IsPatroniAlive(config, config.GetMember(report.name))) {
+      report.state = State::kStarting;
+    }
+  }
+  return reports;
+}
+
 absl::Status DescribeConsentTimeout(const Reports& reports) {
   std::vector<std::string> names;
   for (const Report& report : reports) {
@@ -140,10 +153,13 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
     const Observations observations = observer.GetObservations();
     Observation local = observations.Get(config.name);
     local.report.can_lead = can_lead;
-    const Reports reports = observations.ListReports();
     const bool is_loss_accepted = local.is_loss_accepted &&
                                   observations.HasPolledAll() &&
                                   !ReadKey(config, kConsentKey).empty();
+    const Reports reports =
+        is_loss_accepted
+            ? MarkStartingMembers(config, observations.ListReports())
+            : observations.ListReports();
     const Decision decision = DecidePromotion(
         local.report, reports, is_loss_accepted, confirmed_position);
     promotion_time =
@@ -219,7 +235,8 @@ absl::Status AcceptDataLoss(const MemberConfig& config) {
       return absl::OkStatus();
     }
     const Reports reports = observations.ListReports();
-    if (GetBootTime() > deadline) return DescribeConsentTimeout(reports);
+    if (GetBootTime() > deadline)
+      return DescribeConsentTimeout(MarkStartingMembers(config, reports));
     for (const Report& report : reports) {
       if (!report.position) continue;
       sessions.at(report.name).SetMarker(kLossAcceptedMarker).IgnoreError();

@@ -43,6 +43,10 @@ absl::StatusOr<json::value> FetchPatroniStatus(const MemberConfig& config,
   return status;
 }
 
+bool IsPatroniAlive(const MemberConfig& config, const Member& member) {
+  return CallPatroni(config, member, "GET", "/liveness").ok();
+}
+
 absl::Status WakePatroni(const MemberConfig& config, const Member& member) {
   // Every patch does that. This one removes a setting that does not exist.
   return CallPatroni(config, member, "PATCH", "/config", R"({"wakeup": null})")

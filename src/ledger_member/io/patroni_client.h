@@ -12,6 +12,9 @@ namespace moeserve::ledger_member {
 absl::StatusOr<json::value> FetchPatroniStatus(const MemberConfig& config,
                                                const Member& member);
 
+// Unlike the status, this does not wait for PostgreSQL.
+bool IsPatroniAlive(const MemberConfig& config, const Member& member);
+
 // Has the Patroni of `member` read the leader key now.
 absl::Status WakePatroni(const MemberConfig& config, const Member& member);
 
