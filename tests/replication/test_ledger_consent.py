@@ -1,8 +1,11 @@
 """Tests the limits of `accept-data-loss`: how long it holds, and for whom it waits."""
 
 import contextlib
+import http.server
+import json
 import signal
 import subprocess
+import threading
 
 from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.replicated_ledger import (LEADER_KEY, check_ledger, complete_requests,
@@ -88,3 +91,42 @@ def test_accepting_a_loss_waits_for_a_member_that_is_starting(start_cluster):
         assert command.wait(TIMEOUT_SECONDS) == 0
 
     check_ledger(cluster.make_client(), streams + complete_requests(cluster))
+
+
+class BlockedStatusHandler(http.server.BaseHTTPRequestHandler):
+    """A Patroni whose status waits for its server."""
+
+    def do_GET(self):
+        if self.path == "/liveness":
+            self.send_response(200)
+            self.end_headers()
+        else:
+            self.rfile.read()  # Until the client's timeout.
+
+
+@contextlib.contextmanager
+def run_blocked_patroni(member):
+    config = json.loads((member.data_directory.parent / "ledger-member.json").read_text())
+    [port] = [entry["patroni_port"] for entry in config["members"] if entry["name"] == member.name]
+    with http.server.ThreadingHTTPServer(("127.0.0.1", port), BlockedStatusHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+
+
+def test_accepting_a_loss_waits_for_a_member_whose_status_times_out(start_cluster):
+    primary, newest, stale = wait_for_replication(start_cluster(ledger_replicas=3))
+    kill_members(stale)
+    kill_members(primary, newest)
+    expire_leader_key(stale)
+    stale.start()
+    stale.wait_for_state("restarted")
+
+    with run_blocked_patroni(newest), start_accepting_loss(stale) as command:
+        wait_until(lambda: "may have newer WAL" in stale.read_log() or command.poll() is not None,
+                   "the decision")
+
+        assert "accepts data loss" not in stale.read_log()
+        assert command.poll() is None

@@ -36,3 +36,5 @@ And it kept the backslash wherever a tab could follow, so a pattern with `\s` fi
 would make the text differ from the tokens, their logprobs and the next turn's prompt, so it was not built. `test_leading_zero_does_not_end_an_integer` is expected to fail.
 
 **Tests.** `NumberContinuesOnlyAfterASeparatorOrAFactor`, `SecondDrawKeepsWhatAStringNeeds`, `SecondDrawSelectsTheNextRequiredKey`, `SecondDrawKeepsDigitsAfterACommaOnlyOutsideArrays`.
+
+**Also open.** A bare integer before `x` or `-year` can get further zeros, as in 0.8.0 (the tester of the last change, a model). `KnownIssueNumberGetsNoDigitInPlaceOfAFactor` is its expected failure.

@@ -1,13 +1,12 @@
-# `accept-data-loss` passed over a member that was still replaying
+# An accepted loss skipped a member that was starting
 
-Found by the failover tester, a model. The command promoted a stale member while the newest one was `starting`, and 20 confirmed
-requests were set aside with it.
+**Found by** the full test run, once, in `test_accepting_a_loss_waits_for_a_member_that_is_starting`. The member with the oldest WAL was promoted, and the newest one set its data aside.
 
-## Cause and fix
+**Cause.** Patroni's `GET /patroni` retries its query while the server starts, and then outlasts the request's timeout. The candidate counted that member as `unreachable`, which `accept-data-loss` waives.
 
-A member reports no position until it has replayed its WAL, so the one with the most WAL reports last. The rule treated it like an
-unreachable one. An accepted loss now waits while any member is `starting` or still a primary, and the command names that member if it times out.
+**Fix.** Under that consent, an unreachable member whose `GET /liveness` succeeds counts as `starting`. Other elections treat both states alike, so they get no further request.
+Remembering the last state was rejected: the candidate's log shows that it had never seen `starting`.
 
-## Tests and cost
+**Cost.** Such an election waits one more timeout for a silent host. A member whose PostgreSQL hangs delays it until Patroni's liveness fails, or the member is stopped.
 
-`test_accepting_a_loss_waits_for_a_member_that_is_starting` and a unit test of the rule. The operator must stop a member that can never start.
+**Test.** `test_accepting_a_loss_waits_for_a_member_whose_status_times_out`.

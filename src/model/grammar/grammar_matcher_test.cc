@@ -6,6 +6,7 @@
 
 #include "base/status_testing.h"
 #include "boost/json.hpp"
+#include "gtest/gtest-spi.h"
 #include "gtest/gtest.h"
 #include "model/grammar/grammar_testing.h"
 #include "model/grammar/output_grammar.h"
@@ -268,6 +269,14 @@ TEST(GrammarMatcherTest, NumberContinuesOnlyAfterASeparatorOrAFactor) {
   for (const char token : {'-', 'x', '*'})
     EXPECT_EQ(list_after(token), "\t\n\r 0123456789Ee}");
   EXPECT_EQ(list_after('k'), "\t\n\r }");
+}
+
+TEST(GrammarMatcherTest, KnownIssueNumberGetsNoDigitInPlaceOfAFactor) {
+  const bool allows_digit =
+      ListSecondDrawBytes(R"({"type": "integer"})", "10", 'x').find('0') !=
+      std::string::npos;
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(allows_digit), "allows_digit");
 }
 
 TEST(GrammarMatcherTest, SecondDrawKeepsWhatAStringNeeds) {
