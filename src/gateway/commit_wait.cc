@@ -15,15 +15,15 @@ CommitWait::State CommitWait::RecordRenewalAge(TimePoint now,
                                                Duration renewal_age,
                                                Duration write_delay) {
   const TimePoint renewal_time = now - renewal_age;
-  const TimePoint previous_renewal_time =
-      std::exchange(renewal_time_, renewal_time);
+  // An outage between two reads hides the lateness of a renewal.
+  const bool has_skipped_renewal =
+      renewal_time - std::exchange(renewal_time_, renewal_time) >
+      kMaxPunctualRenewalAge;
   if (renewal_age > kMaxPunctualRenewalAge) {
     punctual_start_time_.reset();
-  } else if (!punctual_start_time_) {
+  } else if (!punctual_start_time_ ||
+             (has_skipped_renewal && !std::exchange(has_restarted_, true))) {
     punctual_start_time_ = now;
-  } else if (renewal_time > previous_renewal_time + kMaxPunctualRenewalAge &&
-             !std::exchange(has_restarted_, true)) {
-    punctual_start_time_ = now;  // An outage has hidden the lateness.
   } else if (renewal_time >= *punctual_start_time_ + write_delay) {
     return State::kCommitted;
   }
